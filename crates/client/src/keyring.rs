@@ -5,6 +5,8 @@
 
 mod claims;
 mod erasures;
+mod index;
+mod packs;
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
@@ -24,14 +26,10 @@ const PERSON_BYTES_MAX: usize = 256;
 /// A value is padded to a multiple of this, so that its length says little.
 const PADDED_TO: usize = 64;
 const POINT_BYTES: usize = 65;
-/// The file whose bytes keep strangers from telling a slot's name by guessing its person.
+/// The file whose bytes keep strangers from telling a person's entry in the index by guessing the name.
 const SALT: &str = "salt";
-/// The folder in which a person's slots give the ids of their keys. It only saves a search, so it is neither synced nor trusted.
-const INDEX: &str = "index";
-/// A file begins with this, and then the hash of the rest. Those from before version 14 have neither.
+/// A file or a record begins with this, and then the hash of the rest. Those from before version 14 have neither.
 const MAGIC: &[u8] = b"\xff\xff\xff\xfftess";
-/// A key's id begins with this if it was made since version 14.
-const ID_PREFIX: &[u8; 4] = b"key1";
 
 type KeyId = [u8; 16];
 type Salt = [u8; 32];
@@ -58,7 +56,7 @@ pub struct Opened {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct KeyFile {
+struct StoredKey {
     /// A key from before version 14 has none. It belongs to the tenant that has claimed such keys, and until then to all.
     tenant: Option<TenantId>,
     person: String,
@@ -69,14 +67,27 @@ struct KeyFile {
     made_us: u64,
 }
 
+/// It also takes the zeros that fill a record of a pack.
 fn read_time_if_any(reader: &mut impl io::Read) -> io::Result<u64> {
     let mut rest = Vec::new();
-    if reader.read_to_end(&mut rest)? == 0 { Ok(0) } else { borsh::from_slice(&rest) }
+    if reader.read_to_end(&mut rest)? == 0 { Ok(0) } else { u64::deserialize(&mut &rest[..]) }
 }
 
-/// What a file of the keyring holds.
-trait Stored: BorshSerialize + BorshDeserialize {
+/// What a file of the keyring, or a record of a pack, holds.
+trait Stored: BorshDeserialize {
     fn from_version_13(bytes: &[u8]) -> io::Result<Self>;
+
+    fn from_framed(bytes: &[u8]) -> Option<Self> {
+        let (hash, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+        borsh::from_slice(body).ok().filter(|_| Hash::of(body).0 == *hash)
+    }
+}
+
+/// Zeros after the body fill it to `bytes_min`.
+fn framed(body: &[u8], bytes_min: usize) -> Vec<u8> {
+    let mut body = body.to_vec();
+    body.resize(body.len().max(bytes_min.saturating_sub(MAGIC.len() + size_of::<Hash>())), 0);
+    [MAGIC, &Hash::of(&body).0, &body].concat()
 }
 
 impl Keyring {
@@ -93,77 +104,59 @@ impl Keyring {
                 format!("a person's name has 1 to {PERSON_BYTES_MAX} bytes"),
             ));
         }
-        let salt = self.read_or_create(SALT, || {
-            self.create_folder()?;
-            let mut salt = [0; 32];
-            getrandom::fill(&mut salt)?;
-            Ok(salt)
-        })?;
-        for slot in self.slots(salt, person) {
-            if !slot.try_exists()? {
-                self.make_key(person, &slot)?;
+        let salt = self.salt()?;
+        loop {
+            // Of several that make a person's key at once, all take the one that is first in the index.
+            if let Some(key) = self.first_key_of(salt, person)? {
+                return Ok(key);
             }
-            if let Some(file) = self.key_file_of(&fs::read(slot)?)?
-                && (file.tenant, &*file.person) == (Some(self.tenant), person)
-            {
-                // Even if another has made the files, it may not have synced their names yet.
-                return self.sync().map(|()| file.public);
-            }
-        }
-        unreachable!("the slots have no end")
-    }
-
-    /// Its id is random, so no copy of the folder can make another key under it. Of several that fill a slot at once, the first wins.
-    fn make_key(&self, person: &str, slot: &Path) -> io::Result<()> {
-        let mut id = KeyId::default();
-        getrandom::fill(&mut id)?;
-        id[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
-        self.read_or_create(&name_of(id), || {
             let (HpkePublicKey(point), secret) = HPKE.generate_key_pair().map_err(io::Error::other)?;
-            let public = SealingKey { id, point: borsh::from_slice(&point)? };
-            Ok(KeyFile {
+            let id = self.store(StoredKey {
                 tenant: Some(self.tenant),
                 person: person.into(),
-                public,
+                public: SealingKey { id: KeyId::default(), point: borsh::from_slice(&point)? },
                 secret: secret.secret_bytes().into(),
                 made_us: self.time_after_erasures(person)?,
-            })
-        })?;
-        fs::create_dir_all(self.folder.join(INDEX))?;
-        let mut draft = NamedTempFile::new_in(self.folder.join(INDEX))?;
-        draft.write_all(&id)?;
-        if let Err(lost) = draft.persist_noclobber(slot) {
-            unless_missing(fs::remove_file(self.folder.join(name_of(id))))?;
-            if lost.error.kind() != ErrorKind::AlreadyExists {
-                return Err(lost.error);
+            })?;
+            self.add_to_index(salt, person, id)?;
+        }
+    }
+
+    fn first_key_of(&self, salt: Salt, person: &str) -> io::Result<Option<SealingKey>> {
+        for id in self.indexed(salt, person)? {
+            if let Some(key) = self.stored_key_of(&id)?
+                && (key.tenant, &*key.person) == (Some(self.tenant), person)
+            {
+                // Before version 17, a key was indexed before its name was synced.
+                return if packs::is_packed(id) { Ok(()) } else { self.sync() }.map(|()| Some(key.public));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// `None` if its key is erased or missing, or the bytes are no sealed value. A damaged key gives [`ErrorKind::InvalidData`].
     pub fn open(&self, sealed: &[u8]) -> io::Result<Option<Opened>> {
-        let Some(file) = self.key_file_of(sealed)? else { return Ok(None) };
+        let Some(file) = self.stored_key_of(sealed)? else { return Ok(None) };
         // A file of version 13 has no checksum, but a sound secret opens what its public key seals.
         let is_sound = || file.public.seal(&[]).is_ok_and(|probe| file.open(&probe).is_some());
         match file.open(sealed) {
-            None if !is_sound() => Err(damaged(&self.folder.join(name_of(file.public.id)))),
+            None if !is_sound() => Err(self.damaged_key(file.public.id)),
             value => Ok(value.map(|value| Opened { person: file.person, value })),
         }
     }
 
     /// The key that a value was sealed with, if it is here.
     pub fn key_behind(&self, sealed: &[u8]) -> io::Result<Option<SealingKey>> {
-        Ok(self.key_file_of(sealed)?.map(|file| file.public))
+        Ok(self.stored_key_of(sealed)?.map(|file| file.public))
     }
 
     /// The key whose id the bytes begin with. A marker outweighs a file that a backup has brought back.
-    fn key_file_of(&self, bytes: &[u8]) -> io::Result<Option<KeyFile>> {
-        let file: Option<KeyFile> = match bytes.first_chunk() {
-            Some(&id) if !self.marker_of(id).try_exists()? => self.read(&name_of(id))?,
-            _ => None,
-        };
-        if let Some(file @ KeyFile { person, made_us, .. }) = &file
+    fn stored_key_of(&self, bytes: &[u8]) -> io::Result<Option<StoredKey>> {
+        let Some(&id) = bytes.first_chunk() else { return Ok(None) };
+        // The marker is looked for last, since it is made before the key is overwritten.
+        let file = self.read_key(id);
+        let file = if self.marker_of(id).try_exists()? { None } else { file? };
+        if let Some(file @ StoredKey { person, made_us, .. }) = &file
             && self.last_erasure(person, self.tenant_of(file)?.unwrap_or(self.tenant))? >= Some(*made_us)
         {
             return Ok(None);
@@ -174,22 +167,22 @@ impl Keyring {
     /// Fails if the value's key is missing. Call it before you act on a value that does not open as if it had been erased.
     pub fn require_key_or_erasure(&self, sealed: &[u8]) -> io::Result<()> {
         let Some(&id) = sealed.first_chunk() else { return Ok(()) };
-        let path = self.folder.join(name_of(id));
+        let path = self.file_of(id);
         // The key is looked for first, since its marker is made before it is removed.
         if path.try_exists()? || self.marker_of(id).try_exists()? {
             return Ok(());
         }
         Err(io::Error::new(
             ErrorKind::NotFound,
-            format!("the key {} is missing, and was not destroyed here", path.display()),
+            format!("the key {} in {} is missing, and was not destroyed here", name_of(id), path.display()),
         ))
     }
 
     /// Everyone who has a key, in order, and then an error for each key that cannot be read.
     pub fn persons(&self) -> io::Result<Vec<io::Result<String>>> {
         let (mut persons, mut errors) = (BTreeSet::new(), Vec::new());
-        for id in self.ids()? {
-            match self.person_of(id) {
+        for (_, key) in self.keys()? {
+            match key.and_then(|key| self.own_person(key)) {
                 Ok(person) => persons.extend(person),
                 Err(error) => errors.push(Err(error)),
             }
@@ -205,16 +198,15 @@ impl Keyring {
         let (mut own, mut old) = (Vec::new(), BTreeSet::new());
         // A damaged file does not tell its person, but the index may, or in version 13 its name.
         if let Some(salt) = unless_damaged(self.read(SALT))? {
-            let slots = self.slots(salt, person).map_while(|slot| fs::read(slot).ok());
             // These get a marker even if their file is missing, since a backup may bring it back.
-            own.extend(slots.flat_map(KeyId::try_from));
+            own.extend(self.indexed(salt, person)?);
             let id = id_of(&(salt, person));
             old.extend(self.folder.join(name_of(id)).try_exists()?.then_some(id));
         }
-        for id in self.ids()? {
-            match unless_damaged(self.read::<KeyFile>(&name_of(id)))?.filter(|file| file.person == person) {
-                Some(KeyFile { tenant: None, .. }) => _ = old.insert(id),
-                Some(KeyFile { tenant, .. }) if tenant == Some(self.tenant) => own.push(id),
+        for (id, key) in self.keys()? {
+            match unless_damaged(key.map(Some))?.filter(|key| key.person == person) {
+                Some(StoredKey { tenant: None, .. }) => _ = old.insert(id),
+                Some(StoredKey { tenant, .. }) if tenant == Some(self.tenant) => own.push(id),
                 _ => {}
             }
         }
@@ -228,33 +220,33 @@ impl Keyring {
         self.sync().map(|()| had_key)
     }
 
-    /// Erases a key by its id, even if it is damaged or missing. Returns whether it had a file.
+    /// Erases a key by its id, even if it is damaged or missing. Returns whether it was here.
     pub fn destroy_key(&self, id: [u8; 16]) -> io::Result<bool> {
         self.create_folder()?;
         File::create(self.marker_of(id))?;
         self.sync()?;
-        let removed = unless_missing(fs::remove_file(self.folder.join(name_of(id))))?;
-        self.sync().map(|()| removed.is_some())
+        let was_here = self.remove_key(id)?;
+        self.sync().map(|()| was_here)
     }
 
-    /// A person takes the next one whenever the keys in all before it are erased or missing.
-    fn slots(&self, salt: Salt, person: &str) -> impl Iterator<Item = PathBuf> {
-        (0u64..).map(move |at| self.folder.join(INDEX).join(name_of(id_of(&(salt, person, self.tenant, at)))))
-    }
-
-    fn ids(&self) -> io::Result<Vec<KeyId>> {
-        let mut ids = Vec::new();
+    /// Each key whose bytes are in the folder, with its id.
+    fn keys(&self) -> io::Result<impl Iterator<Item = (KeyId, io::Result<StoredKey>)>> {
+        let mut names = Vec::new();
         for entry in unless_missing(fs::read_dir(&self.folder))?.into_iter().flatten() {
-            let id = entry?.file_name().to_str().and_then(|name| u128::from_str_radix(name, 16).ok());
-            ids.extend(id.map(u128::to_be_bytes));
+            let name = entry?.file_name().to_str().and_then(|name| u128::from_str_radix(name, 16).ok());
+            names.extend(name.map(u128::to_be_bytes));
         }
-        Ok(ids)
+        Ok(names.into_iter().flat_map(|name| self.keys_in(name)))
     }
 
-    /// `None` also for another tenant's key.
-    fn person_of(&self, id: KeyId) -> io::Result<Option<String>> {
-        let Some(file) = self.read::<KeyFile>(&name_of(id))? else { return Ok(None) };
-        Ok(self.tenant_of(&file)?.is_none_or(|it| it == self.tenant).then_some(file.person))
+    /// `None` for another tenant's key.
+    fn own_person(&self, key: StoredKey) -> io::Result<Option<String>> {
+        Ok(self.tenant_of(&key)?.is_none_or(|it| it == self.tenant).then_some(key.person))
+    }
+
+    fn damaged_key(&self, id: KeyId) -> io::Error {
+        let why = format!("the key {} in {} is damaged", name_of(id), self.file_of(id).display());
+        io::Error::new(ErrorKind::InvalidData, why)
     }
 
     fn marker_of(&self, id: KeyId) -> PathBuf {
@@ -272,31 +264,35 @@ impl Keyring {
 
     fn read<T: Stored>(&self, name: &str) -> io::Result<Option<T>> {
         let path = self.folder.join(name);
-        let parse = |bytes: Vec<u8>| match bytes.strip_prefix(MAGIC) {
-            Some(rest) => {
-                let (hash, body) = rest.split_first_chunk()?;
-                borsh::from_slice(body).ok().filter(|_| Hash::of(body).0 == *hash)
-            }
-            None => T::from_version_13(&bytes).ok(),
+        let parse = |bytes: Vec<u8>| match bytes.starts_with(MAGIC) {
+            true => T::from_framed(&bytes),
+            false => T::from_version_13(&bytes).ok(),
         };
-        unless_missing(fs::read(&path))
-            .map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))?
-            .map(|bytes| parse(bytes).ok_or_else(|| damaged(&path)))
-            .transpose()
+        if_any(&path, fs::read(&path))?.map(|bytes| parse(bytes).ok_or_else(|| damaged(&path))).transpose()
     }
 
-    /// Of several that create the file at once, all get the first one's.
-    fn read_or_create<T: Stored>(&self, name: &str, make: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        if !self.folder.join(name).try_exists()? {
-            let (body, mut draft) = (encode(&make()?), NamedTempFile::new_in(&self.folder)?);
-            draft.write_all(&[MAGIC, &Hash::of(&body).0, &body].concat())?;
-            draft.as_file().sync_all()?;
-            match draft.persist_noclobber(self.folder.join(name)) {
-                Err(lost) if lost.error.kind() != ErrorKind::AlreadyExists => return Err(lost.error),
+    /// Makes it if there is none. Of several that do so at once, all get the first one's.
+    fn salt(&self) -> io::Result<Salt> {
+        loop {
+            if let Some(salt) = self.read(SALT)? {
+                return Ok(salt);
+            }
+            self.create_folder()?;
+            let mut salt = Salt::default();
+            getrandom::fill(&mut salt)?;
+            match self.create(SALT, &framed(&salt, 0)) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 _ => {}
             }
         }
-        self.read(name)?.ok_or_else(|| io::Error::other("the key was destroyed meanwhile"))
+    }
+
+    /// The file appears whole, and replaces none. The caller syncs the folder.
+    fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut draft = NamedTempFile::new_in(&self.folder)?;
+        draft.write_all(bytes)?;
+        draft.as_file().sync_all()?;
+        Ok(draft.persist_noclobber(self.folder.join(name)).map(drop)?)
     }
 }
 
@@ -311,7 +307,7 @@ impl SealingKey {
     }
 }
 
-impl KeyFile {
+impl StoredKey {
     fn open(&self, mut sealed: &[u8]) -> Option<Vec<u8>> {
         let (id, point) = <(KeyId, [u8; POINT_BYTES])>::deserialize(&mut sealed).ok()?;
         let padded =
@@ -320,7 +316,7 @@ impl KeyFile {
     }
 }
 
-impl Stored for KeyFile {
+impl Stored for StoredKey {
     fn from_version_13(bytes: &[u8]) -> io::Result<Self> {
         let (person, public, secret) = borsh::from_slice(bytes)?;
         Ok(Self { tenant: None, person, public, secret, made_us: 0 })
@@ -346,6 +342,11 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// `None` if the file is missing. Any other error names it.
+fn if_any(file: &Path, read: io::Result<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
+    unless_missing(read).map_err(|error| io::Error::other(format!("cannot read {}: {error}", file.display())))
 }
 
 fn damaged(file: &Path) -> io::Error {

@@ -5,6 +5,8 @@ import { join } from "node:path";
 import type { Tess } from "./tess.ts";
 
 const DESTROYED_AT_ONCE = 1000;
+/** A key whose id begins so shares a file with others. */
+const PACKED = "6b657932";
 
 /** A sealed field, as `tess read` shows it. */
 export interface Field<T = unknown> {
@@ -16,12 +18,16 @@ export interface Field<T = unknown> {
 }
 
 export function hasKeyFile(tess: Tess, id: string): boolean {
-  return existsSync(join(tess.options.dir, "sealing", id));
+  return hasFile(tess, id.startsWith(PACKED) ? `${id.slice(0, -2)}00` : id);
+}
+
+function hasFile(tess: Tess, name: string): boolean {
+  return existsSync(join(tess.options.dir, "sealing", name));
 }
 
 /** The ids of the fields' keys that are missing or damaged. */
 export function lostKeys(tess: Tess, fields: (Field | null)[]): string[] {
-  const isErased = (id: string): boolean => hasKeyFile(tess, `${id}.erased`);
+  const isErased = (id: string): boolean => hasFile(tess, `${id}.erased`);
   return [...new Set(fields.flatMap((it) => it?.sealed?.slice(0, 32) ?? []))].filter((id) => !isErased(id));
 }
 

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use tess_protocol::TenantId;
 
 use super::erasures::numbers_in;
-use super::{KeyFile, KeyId, Keyring, name_of};
+use super::{StoredKey, KeyId, Keyring, name_of};
 
 const CLAIMS: &str = "claims";
 
@@ -28,7 +28,7 @@ impl Keyring {
         File::open(claims)?.sync_all().and(self.sync())
     }
 
-    pub(super) fn tenant_of(&self, file: &KeyFile) -> io::Result<Option<TenantId>> {
+    pub(super) fn tenant_of(&self, file: &StoredKey) -> io::Result<Option<TenantId>> {
         if file.tenant.is_some() { Ok(file.tenant) } else { self.claimant() }
     }
 

@@ -1,6 +1,7 @@
 use tempfile::{TempDir, tempdir};
 
 use super::erasures::ERASURES;
+use super::index::INDEX;
 use super::*;
 
 fn keyring() -> (TempDir, Keyring) {
@@ -226,15 +227,131 @@ fn an_erasure_spares_a_later_key_though_the_clock_has_gone_back() {
     assert!(keyring.open(&sealed).unwrap().is_some());
 }
 
-#[test]
-fn a_key_of_version_14_opens_without_a_time() {
-    let (folder, keyring) = keyring();
-    let key = keyring.key_of("ann").unwrap();
-    let KeyFile { tenant, person, public, secret, .. } = keyring.read(&name_of(key.id)).unwrap().unwrap();
-    let body = encode(&(tenant, person, public, secret));
-    fs::write(folder.path().join(name_of(key.id)), [MAGIC, &Hash::of(&body).0, &body].concat()).unwrap();
+/// Versions 14 to 16 gave each key a file, and each entry of the index another. Version 14 wrote no time.
+fn key_in_its_own_file(keyring: &Keyring, person: &str, made_us: Option<u64>) -> SealingKey {
+    let ((HpkePublicKey(point), secret), salt) = (HPKE.generate_key_pair().unwrap(), keyring.salt().unwrap());
+    let mut public = SealingKey { id: id_of(&person), point: point.try_into().unwrap() };
+    public.id[..4].copy_from_slice(b"key1");
+    let mut body = encode(&(Some(keyring.tenant), person, public, secret.secret_bytes()));
+    body.extend(made_us.iter().flat_map(encode));
+    fs::write(keyring.folder.join(name_of(public.id)), [MAGIC, &Hash::of(&body).0, &body].concat()).unwrap();
+    let index = keyring.folder.join(INDEX);
+    fs::create_dir_all(&index).unwrap();
+    fs::write(index.join(name_of(id_of(&(salt, person, keyring.tenant, 0u64)))), public.id).unwrap();
+    public
+}
 
-    assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap().unwrap().value, b"card");
+#[test]
+fn a_key_of_version_14_or_16_stays_its_persons_key_until_it_is_destroyed() {
+    for made_us in [None, Some(1)] {
+        let (folder, keyring) = keyring();
+        let key = key_in_its_own_file(&keyring, "ann", made_us);
+        let sealed = key.seal(b"card").unwrap();
+
+        assert_eq!(keyring.key_of("ann").unwrap(), key);
+        assert_eq!(keyring.open(&sealed).unwrap().unwrap().value, b"card");
+
+        assert!(keyring.destroy("ann").unwrap() && !folder.path().join(name_of(key.id)).exists());
+        assert_eq!(keyring.open(&sealed).unwrap(), None);
+        assert_ne!(keyring.key_of("ann").unwrap(), key);
+    }
+}
+
+/// Each is made by a thread of its own.
+fn keys_of(keyring: &Keyring, persons: &[String]) -> Vec<SealingKey> {
+    let barrier = std::sync::Barrier::new(persons.len());
+    std::thread::scope(|scope| {
+        let make = |person| {
+            let barrier = &barrier;
+            scope.spawn(move || {
+                barrier.wait();
+                keyring.key_of(person).unwrap()
+            })
+        };
+        let threads = Vec::from_iter(persons.iter().map(String::as_str).map(make));
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+/// Makes keys until a pack has several, and returns the persons and keys of that one.
+fn shared_pack(keyring: &Keyring) -> Vec<(String, SealingKey)> {
+    for round in 0..100 {
+        let persons = Vec::from_iter((0..32).map(|at| format!("buyer {round}/{at}")));
+        let keys = keys_of(keyring, &persons);
+        if let Some(file) = keys.iter().find(|key| key.id[15] == 2).map(|key| keyring.file_of(key.id)) {
+            return persons.into_iter().zip(keys).filter(|(_, key)| keyring.file_of(key.id) == file).collect();
+        }
+    }
+    panic!("keys that were made at once never shared a file")
+}
+
+#[test]
+fn a_crowds_keys_are_all_different_and_each_opens_for_its_person() {
+    let (_folder, keyring) = keyring();
+    let persons = Vec::from_iter((0..600).map(|at| format!("{:0256}", at / 2)));
+
+    let keys = keys_of(&keyring, &persons);
+
+    assert!(keys.chunks(2).all(|pair| pair[0] == pair[1]));
+    assert_eq!(keyring.persons().unwrap().len(), 300);
+    for (person, key) in persons.iter().zip(keys) {
+        assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap().unwrap().person, *person);
+    }
+}
+
+#[test]
+fn an_erasure_takes_one_key_out_of_a_pack_even_after_a_backup_has_brought_it_back() {
+    let (_folder, keyring) = keyring();
+    let pack = shared_pack(&keyring);
+    let (person, key) = &pack[1];
+    let (file, secret) = (keyring.file_of(key.id), keyring.read_key(key.id).unwrap().unwrap().secret);
+    let backup = fs::read(&file).unwrap();
+
+    for _ in 0..2 {
+        assert!(keyring.destroy(person).unwrap() && !keyring.destroy(person).unwrap());
+
+        let bytes = fs::read(&file).unwrap();
+        for trace in [&secret[..], person.as_bytes()] {
+            let is_in = |bytes: &[u8]| {
+                bytes.windows(trace.len() + 4).any(|it| it[4..] == *trace && usize::from(it[0]) == trace.len())
+            };
+            assert!(is_in(&backup) && !is_in(&bytes));
+        }
+        assert!(keyring.persons().unwrap().into_iter().all(|it| it.unwrap() != *person));
+        fs::write(&file, &backup).unwrap();
+        for (other, key) in &pack {
+            assert_eq!(keyring.open(&key.seal(b"card").unwrap()).unwrap().is_some(), other != person);
+        }
+    }
+    assert!(pack.iter().all(|(person, _)| keyring.destroy(person).unwrap()) && !file.exists());
+}
+
+#[test]
+fn damage_to_one_key_of_a_pack_spares_the_others() {
+    let (_folder, keyring) = keyring();
+    let pack = shared_pack(&keyring);
+    let file = keyring.file_of(pack[0].1.id);
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[512..1024].fill(0);
+    fs::write(&file, bytes).unwrap();
+
+    for (_, key) in &pack {
+        assert_eq!(keyring.open(&key.seal(b"card").unwrap()).is_err(), key.id[15] == 1);
+    }
+    assert_eq!(keyring.persons().unwrap().iter().filter(|it| it.is_err()).count(), 1);
+}
+
+#[test]
+fn an_entry_of_the_index_that_was_cut_short_hides_no_later_one() {
+    let (folder, keyring) = keyring();
+    let first = keyring.key_of("ann").unwrap();
+    let file = fs::read_dir(folder.path().join(INDEX)).unwrap().next().unwrap().unwrap().path();
+    File::options().write(true).open(file).unwrap().set_len(21).unwrap();
+
+    let second = keyring.key_of("ann").unwrap();
+
+    assert_eq!(keyring.key_of("ann").unwrap(), second);
+    assert!(keyring.open(&first.seal(b"card").unwrap()).unwrap().is_some());
 }
 
 /// Bug 1360.
