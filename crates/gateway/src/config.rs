@@ -45,7 +45,7 @@ pub struct Listen {
     /// monitored, at an address that only your own machines reach. The gain was not measured, and no journal entry
     /// covers the choice; journal/gateway.md has what else an operator sees.
     pub admin: Option<String>,
-    /// These addresses have places of their own, and are not held to eight uncached reads for each round trip. The list
+    /// These addresses have places of their own, and are not held to 32 uncached reads for each round trip. The list
     /// is empty because they may take half of whatever is short. Name the gateways that stand in front of this one. The
     /// gain was not measured by itself. See journal/accounts.md.
     #[serde(default)]

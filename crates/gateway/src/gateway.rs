@@ -33,7 +33,7 @@ use crate::subscriptions::Subscriptions;
 use crate::times::Salts;
 use crate::unknown_subnets::{NO_SUCH_SUBNET, Subject, UnknownSubnets};
 use crate::upstream::{Event, READ_TIMEOUT, Selection, Upstream};
-use crate::window::{ADDRESS_WINDOW_BYTES, Slot, Window};
+use crate::window::{ADDRESS_WINDOW_BYTES, Slot, Window, possible_bytes};
 use crate::{Interceptor, Limits};
 
 /// A call counts as one more request for each this many bytes.
@@ -608,12 +608,13 @@ impl State {
         let (number, subnet) = (self.unshared_count, selection.subnet);
         let window = &mut self.windows[usize::from(subnet.0)];
         let bytes_min = if matches!(kind, Kind::Ask(Question::Status)) { STATUS_BYTES } else { 0 };
+        let bytes_max = possible_bytes(&selection.ranges);
         match kind {
             // Otherwise the requests for a subnet that has stopped would each wait out all those ahead of them.
             _ if now >= since + READ_TIMEOUT => return self.give_up(session, tag, &kind),
             Kind::Shared(purpose, height_min) => {
                 let (reader, occupy) = (Reader { session, tag, purpose, height_min, since, permit }, || {
-                    window.occupy(session.origin, 0)
+                    window.occupy(session.origin, 0, bytes_max)
                 });
                 return self.reads.read(
                     now,
@@ -627,7 +628,8 @@ impl State {
             Kind::Page(at, reader) => self.upstream.query(number, tag, selection, at, reader),
             Kind::Ask(question) => self.upstream.ask(number, tag, subnet, question),
         }
-        self.unshared.insert(number, (session, subnet, window.occupy(session.origin, bytes_min), permit));
+        self.unshared
+            .insert(number, (session, subnet, window.occupy(session.origin, bytes_min, bytes_max), permit));
         self.unshared_count += 1;
     }
 

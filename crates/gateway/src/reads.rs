@@ -180,7 +180,7 @@ mod tests {
             let permit = Budget::new(1, 100, 10).take(session.origin, &Used::default(), subnet, 1).unwrap();
             let (purpose, height_min) = (Purpose::FirstUpdate, Height::GENESIS);
             let reader = Reader { session, tag: 0, purpose, height_min, since: now, permit };
-            let occupy = || Window::<()>::new().occupy(session.origin, 0);
+            let occupy = || Window::<()>::new().occupy(session.origin, 0, 0);
             reads.read(now, selection.clone(), reader, occupy, &upstream, &mut counters);
             let later = now + Duration::from_secs(seconds);
             reads.fetched(later, selection.clone(), Ok(proof.clone()), &upstream, &mut counters);

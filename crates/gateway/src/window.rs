@@ -4,6 +4,8 @@
 //! here, where it is known whose they are.
 
 use tess_fair::{Account, Cost, FairQueue, Origin};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::limits::{CELL_VALUE_BYTES_MAX, MODULE_BYTES_MAX, READ_BYTES_MAX};
 use tess_server::SessionId;
 
 use crate::Map;
@@ -11,8 +13,9 @@ use crate::Map;
 /// How many bytes may be expected at once: in all, and for one address that is not reserved.
 const WINDOW_BYTES: usize = 32 << 20;
 pub(crate) const ADDRESS_WINDOW_BYTES: usize = 512 << 10;
-/// Any answer may turn out to hold a whole module, whatever the last ones brought. This bounds that surprise to 6 MiB.
-const ADDRESS_FETCHES_MAX: usize = 8;
+/// An answer may turn out to be as large as its ranges allow, whatever the last ones brought. This bounds that surprise. It is
+/// eight modules, or 32 reads of cells' rows, which is what the many pages behind one address need (journal/waiting-room.md).
+const ADDRESS_SURPRISE_BYTES: usize = 6 << 20;
 /// The least that an answer is expected to bring.
 const ANSWER_BYTES_MIN: usize = 16 << 10;
 
@@ -27,7 +30,8 @@ pub(crate) struct Window<T> {
 
 #[derive(Default)]
 struct Address {
-    fetches: usize,
+    /// The most that its fetches may bring.
+    possible_bytes: usize,
     expected_bytes: usize,
     /// The largest recent answer. It fades with each later one, and with time.
     answer_bytes: usize,
@@ -37,6 +41,7 @@ struct Address {
 pub(crate) struct Slot {
     origin: Origin,
     bytes: usize,
+    possible_bytes: usize,
 }
 
 impl<T> Window<T> {
@@ -67,17 +72,19 @@ impl<T> Window<T> {
         (self.expected_bytes < WINDOW_BYTES).then(|| self.waiting.pop_where(is_ready))?
     }
 
-    pub(crate) fn occupy(&mut self, origin: Origin, bytes_min: usize) -> Slot {
+    pub(crate) fn occupy(&mut self, origin: Origin, bytes_min: usize, possible_bytes: usize) -> Slot {
         let bytes = self.answer_bytes(origin).max(bytes_min);
         let address = self.addresses.entry(origin).or_default();
-        (address.fetches, address.expected_bytes) = (address.fetches + 1, address.expected_bytes + bytes);
+        address.expected_bytes += bytes;
+        address.possible_bytes += possible_bytes;
         self.expected_bytes += bytes;
-        Slot { origin, bytes }
+        Slot { origin, bytes, possible_bytes }
     }
 
-    pub(crate) fn release(&mut self, Slot { origin, bytes }: Slot, answer_bytes: usize) {
+    pub(crate) fn release(&mut self, Slot { origin, bytes, possible_bytes }: Slot, answer_bytes: usize) {
         let address = self.addresses.entry(origin).or_default();
-        (address.fetches, address.expected_bytes) = (address.fetches - 1, address.expected_bytes - bytes);
+        address.expected_bytes -= bytes;
+        address.possible_bytes -= possible_bytes;
         address.answer_bytes = answer_bytes.max(address.answer_bytes / 16 * 15);
         self.expected_bytes -= bytes;
     }
@@ -100,11 +107,17 @@ impl<T> Window<T> {
     }
 }
 
+/// The most that a read of these ranges may bring. A page ends with the first value that fills it.
+pub(crate) fn possible_bytes(ranges: &[KeyRange]) -> usize {
+    let is_of_cells = !ranges.is_empty() && ranges.iter().all(KeyRange::is_of_cells);
+    if is_of_cells { READ_BYTES_MAX + CELL_VALUE_BYTES_MAX } else { MODULE_BYTES_MAX }
+}
+
 fn has_room(addresses: &Map<Origin, Address>, origin: Origin) -> bool {
     origin.is_named
-        || addresses
-            .get(&origin)
-            .is_none_or(|it| it.fetches < ADDRESS_FETCHES_MAX && it.expected_bytes < ADDRESS_WINDOW_BYTES)
+        || addresses.get(&origin).is_none_or(|it| {
+            it.possible_bytes < ADDRESS_SURPRISE_BYTES && it.expected_bytes < ADDRESS_WINDOW_BYTES
+        })
 }
 
 #[cfg(test)]
@@ -119,10 +132,10 @@ mod tests {
     fn ask(window: &mut Window<SessionId>, from: SessionId, count: usize) -> Vec<Slot> {
         let mut slots = Vec::new();
         for _ in 0..count {
-            slots.extend(window.push(from, from).map(|from| window.occupy(from.origin, 0)));
+            slots.extend(window.push(from, from).map(|from| window.occupy(from.origin, 0, MODULE_BYTES_MAX)));
         }
         while let Some(from) = window.pop() {
-            slots.push(window.occupy(from.origin, 0));
+            slots.push(window.occupy(from.origin, 0, MODULE_BYTES_MAX));
         }
         slots
     }
@@ -137,6 +150,22 @@ mod tests {
 
         assert_eq!(ask(&mut window, session(1, 0), 0).len(), 4);
         assert_eq!(ask(&mut window, session(2, 4), 8).len(), 8);
+    }
+
+    #[test]
+    fn an_address_gets_more_fetches_at_once_if_none_can_bring_a_module() {
+        let row = KeyRange::only(tess_protocol::keys::cell("0.1.1".parse().unwrap()));
+        let (below, beyond) =
+            (KeyRange::new(vec![1], row.end.clone()), KeyRange::new(row.start.clone(), vec![9]));
+
+        let counts = [&row, &below, &beyond].map(|range| {
+            let (mut window, from) = (Window::new(), session(1, 0));
+            let bytes = possible_bytes(&[row.clone(), range.clone()]);
+            std::iter::from_fn(|| window.push(from, ()).map(|()| window.occupy(from.origin, 0, bytes)))
+                .count()
+        });
+
+        assert_eq!(counts, [32, 8, 8]);
     }
 
     #[test]

@@ -96,6 +96,11 @@ impl KeyRange {
         }
     }
 
+    /// Whether it has only cells' own rows: their stores, nonces and logs.
+    pub fn is_of_cells(&self) -> bool {
+        self.start.first() == Some(&CELLS) && self.end.first() == Some(&CELLS)
+    }
+
     pub fn bounds(&self) -> (&[u8], &[u8]) {
         (&self.start, &self.end)
     }
