@@ -29,9 +29,9 @@ export class DialBudget {
     return performance.now() >= this.#nextMs[tier] + EARNED_BACK_MS;
   }
 
-  /** How long until the next dial is allowed. */
-  waitMs(tier: Tier): number {
-    return this.hasFreeDial ? 0 : Math.max(0, this.#nextMs[tier] - performance.now());
+  /** How long until the next dial is allowed, if its gap is `longerMs` more than usual. */
+  waitMs(tier: Tier, longerMs = 0): number {
+    return this.hasFreeDial ? 0 : Math.max(0, this.#nextMs[tier] + longerMs - performance.now());
   }
 
   spend(tier: Tier): void {

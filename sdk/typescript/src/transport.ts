@@ -44,6 +44,8 @@ export class Transport {
   readonly #links = new Map<Source, Link>();
   readonly #waiting = new Set<Waiter>();
   readonly #dialed = new Set<Source>();
+  /** Rule `dials.mute`. The sources to which a connection has opened, until any source says something. */
+  #mute?: Set<Source> = new Set();
   #budget: DialBudget;
   /** Connections to gateways that have failed since one last answered. */
   #failures = 0;
@@ -246,6 +248,9 @@ export class Transport {
       again ??
       unlinked.find((source) => this.#budget.isRested(tier) && history.rejections?.has(source));
     if (!source) return undefined;
+    // Rule `dials.mute`.
+    const isReachable = serving.findLast((link) => this.sources.tierOf(link.source) === tier)?.isOpen;
+    if (isReachable && this.#mute?.has(source) && this.#budget.waitMs(tier, TURN_MS) > 0) return undefined;
     if (inTheWay || source === again) {
       const surplus = dead ?? this.#leastNeeded(links, subnet, history);
       if (!surplus) return undefined;
@@ -270,10 +275,12 @@ export class Transport {
     this.#budget.spend(this.sources.tierOf(source));
     const events: ConnectionEvents = {
       onOpen: (handshakesMs) => {
+        this.#mute?.add(source);
         link.onOpen();
         this.#onOpen(link, subnet, handshakesMs);
       },
       onResponse: (response) => {
+        this.#mute = undefined;
         this.sources.members.noteAnswer(source);
         link.onResponse(response);
       },

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use tess_protocol::TenantId;
 
 use super::erasures::numbers_in;
-use super::{StoredKey, KeyId, Keyring, name_of};
+use super::{KeyId, Keyring, StoredKey, name_of};
 
 const CLAIMS: &str = "claims";
 

@@ -32,7 +32,8 @@ impl Keyring {
     pub(super) fn add_to_index(&self, salt: Salt, person: &str, id: KeyId) -> io::Result<()> {
         let (hash, file) = self.entry_of(salt, person);
         let open = || File::options().create(true).append(true).mode(0o600).open(&file);
-        let mut file = open().or_else(|_| fs::create_dir_all(self.folder.join(INDEX)).and_then(|()| open()))?;
+        let mut file =
+            open().or_else(|_| fs::create_dir_all(self.folder.join(INDEX)).and_then(|()| open()))?;
         file.write_all(&[hash, id].concat())
     }
 

@@ -279,7 +279,11 @@ fn shared_pack(keyring: &Keyring) -> Vec<(String, SealingKey)> {
         let persons = Vec::from_iter((0..32).map(|at| format!("buyer {round}/{at}")));
         let keys = keys_of(keyring, &persons);
         if let Some(file) = keys.iter().find(|key| key.id[15] == 2).map(|key| keyring.file_of(key.id)) {
-            return persons.into_iter().zip(keys).filter(|(_, key)| keyring.file_of(key.id) == file).collect();
+            return persons
+                .into_iter()
+                .zip(keys)
+                .filter(|(_, key)| keyring.file_of(key.id) == file)
+                .collect();
         }
     }
     panic!("keys that were made at once never shared a file")
@@ -313,7 +317,9 @@ fn an_erasure_takes_one_key_out_of_a_pack_even_after_a_backup_has_brought_it_bac
         let bytes = fs::read(&file).unwrap();
         for trace in [&secret[..], person.as_bytes()] {
             let is_in = |bytes: &[u8]| {
-                bytes.windows(trace.len() + 4).any(|it| it[4..] == *trace && usize::from(it[0]) == trace.len())
+                bytes
+                    .windows(trace.len() + 4)
+                    .any(|it| it[4..] == *trace && usize::from(it[0]) == trace.len())
             };
             assert!(is_in(&backup) && !is_in(&bytes));
         }

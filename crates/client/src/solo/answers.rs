@@ -11,7 +11,7 @@ use crate::{CellReading, Invalid, Page, Reading, Receipt};
 
 impl Policy {
     pub fn receive(&mut self, cx: &mut Context, from: Source, response: Response) {
-        self.links.get_mut(from).into_iter().for_each(|link| link.note_response(cx.now));
+        self.links.note_response(cx.now, from);
         let judged = match response {
             Response::Outcomes(proof) => self.outcomes(cx, from, &proof),
             Response::Read(tag, Ok(proof)) => {

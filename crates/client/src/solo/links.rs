@@ -33,6 +33,8 @@ pub(super) struct Links {
     /// Oldest first.
     links: Vec<Link>,
     dialed: Vec<Source>,
+    /// Rule `dials.mute`. The sources to which a connection has opened, until any source says something.
+    mute: Option<Vec<Source>>,
     budget: DialBudget,
     /// Connections to gateways that have failed since one last answered.
     failures: usize,
@@ -59,7 +61,7 @@ impl Links {
     pub(super) fn new(gateways: usize, limits: Limits, now: Instant) -> Self {
         let (sources, budget) = (Sources::shuffled(gateways), DialBudget::new(now));
         let (closed, links, dialed, failures, is_unproven) = Default::default();
-        Self { sources, limits, closed, links, dialed, budget, failures, is_unproven }
+        Self { sources, limits, closed, links, dialed, mute: Some(Vec::new()), budget, failures, is_unproven }
     }
 
     /// The sources that have a connection, oldest first.
@@ -121,6 +123,7 @@ impl Links {
         let Some(link) = self.get_mut(source) else { return };
         link.note_open(cx);
         let took = cx.now - link.dialed;
+        self.mute.iter_mut().filter(|mute| !mute.contains(&source)).for_each(|mute| mute.push(source));
         self.limits.note_handshakes(took);
         if cx.behaviour.redials {
             return;
@@ -136,6 +139,12 @@ impl Links {
         if !std::mem::replace(&mut self.is_unproven, true) && !others.iter().any(|(_, is_open)| *is_open) {
             others.into_iter().for_each(|(loser, _)| self.close(cx, loser));
         }
+    }
+
+    /// The source has said something, true or not.
+    pub(super) fn note_response(&mut self, now: Instant, source: Source) {
+        self.get_mut(source).into_iter().for_each(|link| link.note_response(now));
+        self.mute = None;
     }
 
     pub(super) fn note_answer(
@@ -268,6 +277,12 @@ impl Links {
             .or_else(|| unlinked().find(|source| history.is_connecting || !(history.has_had)(*source)))
             .or(again.map(|link| link.source))
             .or_else(|| unlinked().find(|source| self.budget.is_rested(now, tier) && has_rejected(source)))?;
+        // Rule `dials.mute`.
+        let is_reachable = serving.iter().rfind(|it| it.source.tier() == tier).is_some_and(|it| it.is_open);
+        let is_mute = is_reachable && self.mute.as_ref().is_some_and(|mute| mute.contains(&source));
+        if is_mute && !self.budget.has_free_dial(now) && now < self.budget.next(now, tier) + TURN {
+            return None;
+        }
         if in_the_way.is_some() || self.has(source) {
             let surplus = dead.copied().or_else(|| self.least_needed(now, links, history));
             self.close(cx, surplus?.source);
