@@ -7,7 +7,7 @@ import { OrderNotes } from "./order-notes.ts";
 import { page } from "./page.ts";
 import { restoreForm } from "./recovery-panel.ts";
 import { Recovery } from "./recovery.ts";
-import { ask, enrol } from "./server.ts";
+import { ask } from "./server.ts";
 import { Shop } from "./shop.ts";
 import { Venue, type ShopFile } from "./venue.ts";
 
@@ -27,7 +27,7 @@ async function open(): Promise<void> {
   const recovery = new Recovery(store, network.id, keys, changed);
   const login = new Login({ network, tenant: file.tenant }, recovery, changed);
   viewAfterFailure = () => html`${restoreForm(recovery)} ${loginPanel(login)}`;
-  const { user, pass, height, time_ms } = await enrol(secretKey);
+  const { user, pass, height, time_ms } = await recovery.enrol();
   const [loaded] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
   const roundTripMs = loaded.responseStart - loaded.requestStart;
   const visitor = {

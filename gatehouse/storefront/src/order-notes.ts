@@ -1,7 +1,10 @@
-// Notes of the orders that have no answer yet. The client keeps a call only once it is signed, and signing may wait for the network.
+// Notes of the orders that have no answer yet, and of the last answers. The client keeps a call only once it is signed, and signing
+// may wait for the network.
 
 import { toHex } from "@tessellate/client";
 import type { Order } from "./orders.ts";
+
+const ANSWERS_KEPT = 10;
 
 export class OrderNotes {
   constructor(
@@ -23,7 +26,24 @@ export class OrderNotes {
     return () => this.storage.removeItem(item);
   }
 
-  /** Removes all notes, and returns their orders. */
+  /** Newest first. */
+  answers(): string[] {
+    return this.storage.getItem(this.#answersItem)?.split("\n") ?? [];
+  }
+
+  addAnswer(text: string): void {
+    try {
+      this.storage.setItem(this.#answersItem, [text, ...this.answers()].slice(0, ANSWERS_KEPT).join("\n"));
+    } catch {
+      // The page still shows it.
+    }
+  }
+
+  get #answersItem(): string {
+    return `answers.${this.prefix}`;
+  }
+
+  /** Removes all notes of orders, and returns those. */
   take(): Order[] {
     const items = Object.entries<string>(this.storage).filter(([item]) => item.startsWith(this.prefix));
     for (const [item] of items) this.storage.removeItem(item);

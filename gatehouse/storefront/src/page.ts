@@ -26,7 +26,13 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
           >${shop.account.value ? `£${shop.account.value.balance.toLocaleString("en")}` : "…"}</b
         >
       </p>
-      <button class="quiet" @click=${() => shop.place({ op: "topup", amount: TOPUP })}>Add £${TOPUP}</button>
+      <button
+        class="quiet"
+        ?disabled=${shop.isSignedOut}
+        @click=${() => shop.place({ op: "topup", amount: TOPUP })}
+      >
+        Add £${TOPUP}
+      </button>
     </header>
     <nav aria-label="Sections">${Array.from({ length: venue.world.sections }, link)}</nav>
     <main>
@@ -39,8 +45,8 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
         ${shop.isSignedOut ? signedOut : nothing} ${seatMap(shop)}
       </section>
       <aside>
-        ${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${loginPanel(login, shop)}
-        ${recoveryPanel(recovery, shop)}
+        ${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${earlierReceipts(shop)}
+        ${loginPanel(login, shop)} ${recoveryPanel(recovery, shop)}
       </aside>
     </main>
     <footer>
@@ -87,16 +93,21 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
   const holds = shop.holds();
   const seats = holds.map((hold) => hold.seat);
   const leftS = Math.floor(Math.min(...holds.map((hold) => hold.leftS)));
+  const place = (op: "buy" | "release"): void => {
+    shop.place({ op, section, seats });
+    // The button goes with the hold, and the focus would fall back to the top of the page.
+    document.getElementById("latest")?.focus({ preventScroll: true });
+  };
   const held = html`
     <div class="heading">
       <p class="party">${venue.seatNames(...seats)}</p>
       <span role="timer" class=${leftS < 20 ? "urgent" : ""}>held for ${minutes(leftS)}</span>
     </div>
     <div class="actions">
-      <button id="buy" @click=${() => shop.place({ op: "buy", section, seats })}>
+      <button id="buy" ?disabled=${shop.isSignedOut} @click=${() => place("buy")}>
         Buy for £${seats.length * venue.world.price}
       </button>
-      <button class="quiet" @click=${() => shop.place({ op: "release", section, seats })}>Release</button>
+      <button class="quiet" @click=${() => place("release")}>Release</button>
     </div>
   `;
   const elsewhere = (hold: ReturnType<Shop["holdsElsewhere"]>[number]): TemplateResult =>
@@ -111,11 +122,26 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
   return html`<section id="basket">
     <h2>Your seats</h2>
     ${seats.length ? held : html`<p class="hint">Choose a free seat to hold it. Each is £${venue.world.price}.</p>`}
-    <p class=${hasLapsed ? "notice" : "latest"} role="status" data-state=${receipts[0]?.state ?? ""}>
+    <p
+      id="latest"
+      tabindex="-1"
+      class=${hasLapsed ? "notice" : "latest"}
+      role="status"
+      data-state=${receipts[0]?.state ?? ""}
+    >
       ${hasLapsed ? "Your hold has lapsed." : receipts[0]?.text}
     </p>
+    <p class="hint" id="arrivals" role="status">${arrivals(shop)}</p>
     ${shop.holdsElsewhere().map(elsewhere)} ${offersCode ? recoveryOffer(recovery) : nothing}
   </section>`;
+}
+
+function arrivals(shop: Shop): string {
+  const { venue } = shop;
+  const names = shop
+    .arrivals()
+    .map((it) => `${venue.seatNames(it.seat)} in ${venue.sectionName(it.section)}`);
+  return names.length ? `New in your tickets: ${names.join(", ")}.` : "";
 }
 
 function tickets(shop: Shop): TemplateResult {
@@ -141,7 +167,7 @@ function tickets(shop: Shop): TemplateResult {
           placeholder="to buyer"
           aria-label="Give ${name} to buyer number"
         />
-        <button class="quiet" ?disabled=${shop.isWaitingOn(section, seat)}>Give</button>
+        <button class="quiet" ?disabled=${shop.isSignedOut || shop.isWaitingOn(section, seat)}>Give</button>
       </form>
     </li>`;
   };
@@ -174,5 +200,16 @@ function activity({ receipts, lies, hasUnreadableOrder }: Shop): TemplateResult 
       ${receipts.map(line)}
     </ol>
     ${receipts.length ? nothing : html`<p class="hint">Each answer will appear here, with the height that proves it.</p>`}
+  </section>`;
+}
+
+/** They are this browser's own notes, so they are not shown as verified. */
+function earlierReceipts({ earlierReceipts: texts }: Shop): TemplateResult | typeof nothing {
+  if (!texts.length) return nothing;
+  return html`<section id="earlier">
+    <h2>Earlier receipts</h2>
+    <ol>
+      ${texts.map((text) => html`<li>${text}</li>`)}
+    </ol>
   </section>`;
 }

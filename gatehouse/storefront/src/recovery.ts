@@ -3,7 +3,7 @@
 import { publicKeyOf, toHex, type Store } from "@tessellate/client";
 import { switchKey, type VisitorKeys } from "./key.ts";
 import { keyOfCode, recoveryCode } from "./recovery-code.ts";
-import { enrol } from "./server.ts";
+import { enrol, Refusal } from "./server.ts";
 
 /** The recovery code of the account in use, and the other accounts that this browser can open. */
 export class Recovery {
@@ -12,7 +12,7 @@ export class Recovery {
   /** Why the last try to open another account failed. */
   error?: string;
   /** Each has its buyer's number once the shop has told it. */
-  readonly others: { secretKey: Uint8Array; user?: number }[];
+  others: { secretKey: Uint8Array; user?: number }[];
   /** Names an item that is `shown` once the code has been, and `saved` once the buyer has it. */
   readonly #stageName: string;
 
@@ -22,12 +22,31 @@ export class Recovery {
     private readonly keys: VisitorKeys,
     private readonly changed: () => void,
   ) {
-    this.#stageName = this.#stageNameOf(keys.secretKey);
-    this.others = keys.otherKeys.map((secretKey) => ({ secretKey }));
+    this.#stageName = this.#nameOf("code", keys.secretKey);
+    const isUsed = (key: Uint8Array): boolean => store.getItem(this.#nameOf("use", key)) !== "never";
+    this.others = keys.otherKeys.filter(isUsed).map((secretKey) => ({ secretKey }));
     for (const other of this.others)
       void enrol(other.secretKey, "")
-        .then(({ user }) => (other.user = user))
-        .then(changed, changed);
+        .then(
+          ({ user }) => (other.user = user),
+          (error) => error instanceof Refusal && (this.others = this.others.filter((it) => it !== other)),
+        )
+        .then(changed);
+  }
+
+  /** Enrols the key in use. One that was made for this visit and is refused has no account, so later visits do not offer it. */
+  async enrol(): ReturnType<typeof enrol> {
+    const { secretKey, isNewKey } = this.keys;
+    const name = this.#nameOf("use", secretKey);
+    try {
+      const account = await enrol(secretKey);
+      this.store.setItem(name, "enrolled");
+      return account;
+    } catch (error) {
+      if (error instanceof Refusal && isNewKey && !this.store.getItem(name))
+        this.store.setItem(name, "never");
+      throw error;
+    }
   }
 
   get isSaved(): boolean {
@@ -54,7 +73,7 @@ export class Recovery {
   restore(typed: string): Promise<void> {
     return this.#showingErrors(async () => {
       const secretKey = keyOfCode(this.networkId, typed);
-      this.store.setItem(this.#stageNameOf(secretKey), "saved");
+      this.store.setItem(this.#nameOf("code", secretKey), "saved");
       await this.open(secretKey);
     });
   }
@@ -82,7 +101,7 @@ export class Recovery {
     this.changed();
   }
 
-  #stageNameOf(secretKey: Uint8Array): string {
-    return `gatehouse.${this.networkId}.code.${toHex(publicKeyOf(secretKey))}`;
+  #nameOf(item: "code" | "use", secretKey: Uint8Array): string {
+    return `gatehouse.${this.networkId}.${item}.${toHex(publicKeyOf(secretKey))}`;
   }
 }

@@ -48,7 +48,7 @@ export function seatMap(shop: Shop): TemplateResult {
 
 function seat(shop: Shop, seat: number): TemplateResult {
   const [name, state] = [shop.venue.seatNames(seat), shop.seatState(seat)];
-  const op = state === "free" ? "hold" : state === "held" ? "release" : undefined;
+  const op = state === "free" && !shop.isSignedOut ? "hold" : state === "held" ? "release" : undefined;
   return html`<span role="gridcell"
     ><button
       class="seat"

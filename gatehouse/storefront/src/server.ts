@@ -5,11 +5,14 @@ import { fetchPatiently, isRefusal, parseIfJson } from "./patient-fetch.ts";
 
 const BUSY = "it is too busy to answer";
 
+/** The shop has answered, and said no. */
+export class Refusal extends Error {}
+
 /** A sign-in's approval works only once, so that request is not repeated once the shop has had it. */
 export async function ask<T>(path: string, body?: Uint8Array, headers?: HeadersInit): Promise<T> {
   const request = body && { method: "POST", body: Uint8Array.from(body), headers };
   const answer = await fetchPatiently(path, request, (status, text) => {
-    if (isRefusal(status)) throw new Error(text);
+    if (isRefusal(status)) throw new Refusal(text);
     if (status !== 200 && path === "sign-in") throw new Error(BUSY);
     return status === 200 ? parseIfJson<T>(text) : undefined;
   });

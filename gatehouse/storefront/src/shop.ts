@@ -41,6 +41,9 @@ const RECEIPTS_KEPT = 30;
 /** A buyer who is waiting is told so, and the wait outlasts any outage. */
 const FOR_EVER = { signal: new AbortController().signal };
 
+const OTHER_BROWSER =
+  "If another browser ordered on this account at the same moment, only one of the two orders ran.";
+
 export type SeatState = "unknown" | "free" | "waiting" | "held" | "mine" | "reserved" | "sold";
 
 /** Who is visiting, and what the shop said when they enrolled. */
@@ -80,6 +83,8 @@ export class Shop {
   readonly account: Live<Account | undefined>;
   /** Newest first. */
   receipts: Receipt[] = [];
+  /** What earlier pages were told, newest first. */
+  readonly earlierReceipts: string[];
   /** Replies that failed verification, and the last of them. */
   lies?: { count: number; last: Trouble };
   /** A call is still in flight that an older page signed in other types, so what it asks for cannot be shown. */
@@ -90,6 +95,9 @@ export class Shop {
   readonly #notes?: OrderNotes;
   /** The ids of the calls that have had a receipt on this page. */
   readonly #followed = new Set<string>();
+  /** The tickets that the account had when this page first read it, and the seats that it has asked to buy or give. */
+  readonly #expected = new Set<string>();
+  #hasReadAccount = false;
 
   constructor(
     network: NetworkFile,
@@ -100,6 +108,7 @@ export class Shop {
     this.user = user;
     this.#isKeyShared = isKeyShared;
     this.#notes = notes;
+    this.earlierReceipts = notes?.answers() ?? [];
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
@@ -107,7 +116,11 @@ export class Shop {
     this.#client.usePass(venue.tenant, pass);
     this.#client.see(venue.walletOf(user).subnet, heldFrom);
     this.wallet = new Cell(this.#client, venue.walletOf(user), Wallet, venue.options.wallet);
-    this.account = new Live(this.wallet, this.wallet.entry("accounts", user), ACCOUNT_EVERY_MS, changed);
+    this.account = new Live(this.wallet, this.wallet.entry("accounts", user), ACCOUNT_EVERY_MS, () => {
+      if (!this.#hasReadAccount) this.#expect(this.account.value?.tickets ?? []);
+      this.#hasReadAccount = true;
+      changed();
+    });
     this.#takeUpStoredCalls();
     const resumed = this.receipts.map((it) => it.text);
     for (const order of notes?.take() ?? []) {
@@ -194,6 +207,15 @@ export class Shop {
     return tickets.toSorted((a, b) => a.section - b.section || a.seat - b.seat);
   }
 
+  /** The tickets that have come since this page opened, and not by its own orders: gifts, or another tab's purchases. */
+  arrivals(): Account["tickets"] {
+    return this.tickets().filter(({ section, seat }) => !this.#expected.has(`${section}.${seat}`));
+  }
+
+  #expect(tickets: Account["tickets"]): void {
+    for (const { section, seat } of tickets) this.#expected.add(`${section}.${seat}`);
+  }
+
   /** How many seats the wallet is still buying. A purchase whose outcome has come is not pending, though the account may still say so. */
   get seatsPending(): number {
     const { value, stamp: shown } = this.account;
@@ -272,6 +294,8 @@ export class Shop {
       chartHeight: Infinity,
       isUnsent,
     };
+    if (order.op === "buy" || order.op === "give")
+      this.#expect(order.seats.map((seat) => ({ section: order.section, seat })));
     this.receipts = [
       receipt,
       ...this.receipts.filter(({ state }, i) => i < RECEIPTS_KEPT || state === "waiting"),
@@ -313,6 +337,7 @@ export class Shop {
     receipt.state = answer.kind === "replied" ? "done" : "refused";
     receipt.text = whenAnswered(this.venue, order, answer);
     receipt.stamp = answer.stamp;
+    if (order.op !== "hold" && order.op !== "release") this.#notes?.addAnswer(receipt.text);
     receipt.isUndone = answer.kind === "refused" && answer.refusal === "Undone";
     receipt.chartHeight =
       order.op === "hold" || order.op === "release" ? answer.stamp.height : sectionStepHeight(answer);
@@ -331,6 +356,7 @@ export class Shop {
     // The verdict has come meanwhile.
     if (receipt.stamp) return;
     Object.assign(receipt, whenUnrecorded(this.venue, receipt.order, ...values));
+    if (receipt.state === "unknown" && this.#isKeyShared?.()) receipt.text += ` ${OTHER_BROWSER}`;
     receipt.chartHeight = receipt.state === "waiting" ? Infinity : 0;
     this.changed();
   }

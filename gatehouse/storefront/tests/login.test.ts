@@ -44,16 +44,25 @@ async function buyerWithPasskey(seat: string) {
 test("a second browser signs in with a passkey, sees the tickets, and revokes the first", async () => {
   const [{ buyer, user, laptop }, other] = [await buyerWithPasskey("1A"), await festival.buyer(0)];
   await (await device(other.page)).syncFrom(laptop);
+  await buyer.choose("1C");
+  await buyer.sees("1C", "held");
+  const gate = signal();
+  const { caught } = buyer.stopCallsUntil(gate.promise);
+  await buyer.buy("1C");
+  await caught;
 
   await signIn(other.page, user);
 
+  gate.give();
+  assert.match(await buyer.receipt(), /does not open that account/);
   await other.owns("1A", "£950");
   assert(await other.page.isHidden("#signed-out"));
   await purchase(other, "1B", /^Bought/);
   await buyer.page.locator("#signed-out").waitFor();
   // Bug 3032.
   assert.doesNotMatch(await buyer.page.innerText("aside"), /Show my code|Get a recovery code/);
-  await purchase(buyer, "1C", /does not open that account/);
+  for (const control of ["#seat-1E", "header button", "#tickets button"])
+    assert(await buyer.page.locator(control).first().isDisabled(), control);
 
   await signIn(buyer.page, user);
   await other.page.locator("#signed-out").waitFor();

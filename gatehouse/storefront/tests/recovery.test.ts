@@ -117,6 +117,21 @@ test("a shop that has no room for a new buyer still takes a code", async () => {
   await becomes({ page }, user);
 });
 
+test("a code that is entered without an invitation leaves no other account to offer or to ask for", async () => {
+  const [{ user, code }, enrolments] = [await buyerWithCode("6A"), [] as string[]];
+  const page = await festival.visit("console/");
+  await page.goto(festival.url);
+  await page.getByText("The shop is unavailable").waitFor();
+  await enter({ page }, code);
+  await becomes({ page }, user);
+  page.on("request", (request) => request.url().endsWith("/enrol") && enrolments.push(request.url()));
+
+  await page.reload();
+
+  await becomes({ page }, user);
+  assert.deepEqual([enrolments.length, await page.locator("#restore .actions").count()], [1, 0]);
+});
+
 test("tabs that each restore another account lose none of the three", async () => {
   const [first, second] = await Promise.all([buyerWithCode("4A"), buyerWithCode("4B")]);
   const { buyer } = await festival.buyerOn("tabs", 0);
@@ -150,7 +165,7 @@ test("two browsers whose orders take one nonce are told the truth, and both go o
   await purchase(buyer, "5B", "£900");
   open();
 
-  assert.match(await other.receipt(), /^Unknown/);
+  assert.match(await other.receipt(), /^Unknown.*another browser/);
   await purchase(other, "5C", "£850");
   await purchase(buyer, "5D", "£800");
 });

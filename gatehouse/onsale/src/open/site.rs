@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, anyhow};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
-use hyper::header::{CACHE_CONTROL, CONTENT_TYPE};
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, LOCATION};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
@@ -54,6 +54,12 @@ impl Site {
                 // The page tries again after the network's failures, and shows the buyer any other error.
                 let may_pass = done.as_ref().is_err_and(|error| error.is::<tess_client::Error>());
                 (done, if may_pass { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::FORBIDDEN })
+            }
+            // The console names its files from its own folder.
+            (_, "/console") => {
+                let moved =
+                    Response::builder().status(StatusCode::PERMANENT_REDIRECT).header(LOCATION, "console/");
+                return Ok(moved.body(Full::default()).expect("the header is a constant"));
             }
             (_, path) => (self.file(path), StatusCode::NOT_FOUND),
         };
