@@ -9,4 +9,8 @@ One that was still being sealed gets 503, since nothing was sent.
 
 **Test.** `a_hung_disk_holds_no_request_past_the_timeout_and_the_call_then_runs_once`.
 
-**What is left.** The bridge reads its store on its main thread. A disk that also hangs on reads, of a page that is not cached, still stops all answers.
+**Reads.** The bridge's main thread reads the store and the keyring in six places, some of them between two steps that nothing may come between. Moving each to another thread would have reopened those races, and the next such read would bring the fault back.
+So the thread for HTTP watches the main one's pulse instead, and answers 504 and `unknown` while that has stopped for longer than the timeout. The opening of sealed fields for a read, which is on another thread, now has the limit too.
+The test is `a_disk_that_hangs_on_reads_holds_no_request_past_the_timeout`.
+
+**Cost.** While one read hangs, requests that need no disk get 504 too.

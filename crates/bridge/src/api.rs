@@ -86,10 +86,10 @@ impl Api {
                     .await
             }
             Route::Read(read) => {
-                self.with_module(&read.cell, async |cell| self.read(&read, cell).await).await
+                Box::pin(self.with_module(&read.cell, async |cell| self.read(&read, cell).await)).await
             }
             Route::Query(query) => {
-                self.with_module(&query.cell, async |cell| self.query(&query, cell).await).await
+                Box::pin(self.with_module(&query.cell, async |cell| self.query(&query, cell).await)).await
             }
             Route::Methods(Methods { cell }) => {
                 self.cells.forget(&cell);
@@ -116,12 +116,8 @@ impl Api {
         change: impl FnOnce(Keyring) -> io::Result<Value> + Send + 'static,
     ) -> Result<Answer, Answer> {
         let keyring = self.session.sealing.keyring()?;
-        let Some(json) = disk::in_time(&self.session, tokio::task::spawn_blocking(|| change(keyring))).await
-        else {
-            let why = "the disk of the bridge's keyring does not answer, so ask again";
-            return Err(Answer::error(StatusCode::GATEWAY_TIMEOUT, why));
-        };
-        let json = json.map_err(anyhow::Error::new)?;
+        let json = disk::in_time(&self.session, tokio::task::spawn_blocking(|| change(keyring))).await;
+        let json = json.ok_or_else(hung_keyring)?.map_err(anyhow::Error::new)?;
         Ok(Answer::new(StatusCode::OK, &json.map_err(|error| Answer::of_sealing(error.into()))?))
     }
 
@@ -171,7 +167,8 @@ impl Api {
             return Ok(None);
         }
         self.cells.freshness.note_answer(&self.session, reading.certificate.header);
-        let json = outcomes::reading(cell.id, &reading, selection.open(sealing, &reading).await?);
+        let value = disk::in_time(&self.session, selection.open(sealing, &reading)).await;
+        let json = outcomes::reading(cell.id, &reading, value.ok_or_else(hung_keyring)??);
         Ok(Some(Answer::new(StatusCode::OK, &json)))
     }
 
@@ -197,7 +194,8 @@ impl Api {
             Verdict::Refused(_) => StatusCode::CONFLICT,
             _ => StatusCode::UNPROCESSABLE_ENTITY,
         };
-        Ok(Some(Answer::new(status, &outcomes::answered(session, cell.id, handler, &answer).await?)))
+        let json = disk::in_time(session, outcomes::answered(session, cell.id, handler, &answer)).await;
+        Ok(Some(Answer::new(status, &json.ok_or_else(hung_keyring)??)))
     }
 
     /// `read` gives `None` if the cell has another module by then, whose interface could give the same bytes another meaning.
@@ -223,6 +221,13 @@ impl Api {
             is_fresh = true;
         }
     }
+}
+
+fn hung_keyring() -> Answer {
+    Answer::error(
+        StatusCode::GATEWAY_TIMEOUT,
+        "the disk of the bridge's keyring does not answer, so ask again",
+    )
 }
 
 /// The text of a structured field's string (RFC 8941), which is also one of JSON.

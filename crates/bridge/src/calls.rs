@@ -3,6 +3,8 @@
 //! A call is on the disk before it is sent, and is then sent until it ends, by this run or the next. So a crash leaves no gap in
 //! the nonces, and a request that is repeated under an idempotency key is never signed twice. A call that the replicas turn away
 //! ends there, and does leave a gap. The next call fills that, or else one that does nothing.
+//!
+//! Thousands of calls wait at once, and each future has room for its largest step. So the rare steps are in boxes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -127,7 +129,7 @@ impl Calls {
         let mut answers = match answers {
             Answers::UnderWay(answers) => answers,
             Answers::Stored(answer) => {
-                return Ok(self.cells.freshness.unless_lost(&self.session, answer).await);
+                return Ok(Box::pin(self.cells.freshness.unless_lost(&self.session, answer)).await);
             }
         };
         _ = answers.changed().await;
@@ -135,7 +137,9 @@ impl Calls {
     }
 
     async fn start(self: &Rc<Self>, request: CallRequest, purpose: Purpose) -> Result<Answers, Answer> {
-        if let Some(answer) = self.repeat_from_former_store(&request).await? {
+        if !self.former.is_empty()
+            && let Some(answer) = Box::pin(self.repeat_from_former_store(&request)).await?
+        {
             return Ok(Answers::UnderWay(watch::channel(Some(answer)).1));
         }
         let described = self.cells.describe(&request.cell).await;
@@ -206,7 +210,7 @@ impl Calls {
 
     /// The answer to an earlier request with this key, from before the tenant moved to this network.
     async fn repeat_from_former_store(&self, request: &CallRequest) -> Result<Option<Answer>, Answer> {
-        let Some(key) = request.key.as_ref().filter(|_| !self.former.is_empty()) else { return Ok(None) };
+        let Some(key) = &request.key else { return Ok(None) };
         // Only a state that has the cell is sure to have its lineage. But the earlier call may have deleted the cell.
         let described = self.cells.describe(&request.cell).await;
         let mut is_known = false;
@@ -233,8 +237,9 @@ impl Calls {
             };
             let Some(&(_, theirs)) = other.kept(key).filter(is_same) else { continue };
             if other.file.network != self.session.pool.network().id {
-                let lineage =
-                    former::lineage_of(&self.session, theirs).await.map_err(|_| former::undecided())?;
+                let lineage = Box::pin(former::lineage_of(&self.session, theirs))
+                    .await
+                    .map_err(|_| former::undecided())?;
                 if !former::may_share_origin(&self.session, &lineage, other.record_of(theirs)) {
                     cell.ok_or_else(former::undecided)?;
                     continue;
@@ -324,7 +329,7 @@ impl Calls {
             let lineage = self.history.lineage(&self.session, cell).await?;
             lacks_store = History::has_moved_without(&self.store, &self.former, &lineage, cell)?
                 || self.store.may_replace_another()
-                    && self.others.lack_calls(&self.session, &lineage, cell).await?;
+                    && Box::pin(self.others.lack_calls(&self.session, &lineage, cell)).await?;
             origin = Some(lineage.origin(pool.network().id));
         }
         // This comes before every call, since one without a key would hide the nonces that the store has missed.
@@ -472,7 +477,7 @@ impl Place {
                 _ if open.accepted.is_some() => {
                     if is_turned_away
                         && idle_at.is_none()
-                        && calls.is_idle(call.cell()).await.unwrap_or(false)
+                        && Box::pin(calls.is_idle(call.cell())).await.unwrap_or(false)
                     {
                         idle_at = Some(Instant::now());
                     }
@@ -489,8 +494,10 @@ impl Place {
             }
             sent = calls.send(open);
             match open.accepted {
-                Some(accepted) => self.tell(freshness::pending(&calls.session, call, accepted).await),
-                None => calls.fill_gaps_before(call).await,
+                Some(accepted) => {
+                    self.tell(Box::pin(freshness::pending(&calls.session, call, accepted)).await)
+                }
+                None => Box::pin(calls.fill_gaps_before(call)).await,
             }
         };
         calls.cells.freshness.note_answer(&calls.session, receipt.certificate.header);

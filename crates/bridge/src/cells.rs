@@ -56,6 +56,13 @@ impl Cells {
     }
 
     pub(super) async fn describe(&self, name_or_id: &str) -> Result<Described, Answer> {
+        if let Some(found) = self.by_name.found(name_or_id) {
+            return Ok(found);
+        }
+        Box::pin(self.load(name_or_id)).await
+    }
+
+    async fn load(&self, name_or_id: &str) -> Result<Described, Answer> {
         let look_up = async || {
             let id = self.session.cell(name_or_id).await?;
             Ok(Described { id, module: self.module(id, self.session.module_of(id).await?).await? })
@@ -113,6 +120,15 @@ struct Cache<K, V> {
 impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
     fn new(lifetime: Duration) -> Self {
         Self { entries: RefCell::default(), lifetime, emptied_at: Cell::new(Instant::now()) }
+    }
+
+    /// As [`Self::get`], if that needs no load.
+    fn found<Q: Eq + Hash + ?Sized>(&self, key: &Q) -> Option<V>
+    where
+        K: std::borrow::Borrow<Q>,
+    {
+        let is_current = self.emptied_at.get().elapsed() <= self.lifetime;
+        self.entries.borrow().get(key).filter(|_| is_current)?.found.get().cloned()
     }
 
     async fn get(&self, key: K, load: impl Future<Output = Result<V, Answer>>) -> Result<V, Answer> {

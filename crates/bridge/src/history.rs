@@ -45,7 +45,7 @@ impl History {
         cell: CellId,
     ) -> Result<bool> {
         let lineage = if former.is_empty() { Rc::default() } else { self.lineage(session, cell).await? };
-        session.pool.learn_nonce(&session.client, cell).await?;
+        Box::pin(session.pool.learn_nonce(&session.client, cell)).await?;
         let mut records = self.records.borrow_mut();
         let record = match records.entry(cell) {
             Entry::Occupied(known) => known.into_mut(),
@@ -92,8 +92,9 @@ impl History {
             return Ok(known.clone());
         }
         let pool = session.pool.allowing_any_age();
-        let lineage =
-            Rc::new(pool.manager(&session.client, subnet, tenant).lineage().await?.unwrap_or_default());
+        let lineage = Rc::new(
+            Box::pin(pool.manager(&session.client, subnet, tenant).lineage()).await?.unwrap_or_default(),
+        );
         self.lineages.borrow_mut().insert((subnet, tenant), lineage.clone());
         Ok(lineage)
     }

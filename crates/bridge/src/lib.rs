@@ -96,7 +96,7 @@ pub async fn serve(
     let mut limits = Limits { connections_max: 2 * CALLS_MAX, memory_bytes_max: 1 << 30, ..ADMIN_LIMITS };
     let files = usize::try_from(tess_node::raise_open_files()).unwrap_or(usize::MAX);
     Limits::fit_into(files.saturating_sub(SPARE_FILES), &mut [&mut limits]);
-    let server = http::Server::start(config.listen.clone(), limits)
+    let server = http::Server::start(config.listen.clone(), limits, session.pool.timeout())
         .await
         .with_context(|| format!("cannot listen on `{}`; `listen` chooses another address", config.listen))?;
 

@@ -504,3 +504,31 @@ async fn a_hung_disk_holds_no_request_past_the_timeout_and_the_call_then_runs_on
     assert_eq!(statuses, [504; 3]);
     assert_eq!(eventually("the second call", async || add("second")).await.1["value"], 2);
 }
+
+/// Bug 3160. Opening a pipe waits for its writer, as a read waits for a disk that hangs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_hangs_on_reads_holds_no_request_past_the_timeout() {
+    let shop = Shop::new(1).await;
+    shop.deploy_newsletter();
+    fs::write(shop.site.path("bridge.toml"), format!("listen = '{}'", shop.address)).unwrap();
+    let _bridge = shop.site.start("bridge --config bridge.toml --timeout 3");
+    let body = r#"[{"person": "ann", "value": "address"}]"#;
+    shop.repeat_until(200, "news/subscribe", "form", body).await;
+    let key = shop.site.json("sealing key ann")["key"].take();
+    let file = shop.site.path(".tess/sealing").join(&key.as_str().unwrap()[..32]);
+    let [aside, pipe] = ["aside", "pipe"].map(|name| shop.site.path(name));
+    fs::rename(&file, &aside).unwrap();
+    assert!(Command::new("mkfifo").arg(&file).status().unwrap().success());
+
+    let read = || shop.ask("/read/news/readers", &["--max-time", "60"]).0;
+    let repeat = ["--max-time", "60", "--header", "Idempotency-Key: form", "--data-binary", body];
+    // The first waits on another thread. The repeat waits on the bridge's own, and so holds up the last.
+    let statuses = [read(), shop.ask("/call/news/subscribe", &repeat).0, read()];
+    fs::rename(&file, &pipe).unwrap();
+    fs::rename(aside, file).unwrap();
+    let _writer = fs::File::options().read(true).write(true).open(pipe).unwrap();
+
+    assert!(statuses[0] >= 503 && statuses[1..] == [504; 2], "{statuses:?}");
+    shop.repeat_until(200, "news/subscribe", "form", body).await;
+    assert_eq!(shop.read("news/readers").as_array().unwrap().len(), 1);
+}
