@@ -27,3 +27,19 @@ The drills `storms` and `browsers` met their limits with these rules.
 Three connections may be within reach of a finer rule, such as to redial a dead connection in place, with ever longer turns. That gives up the 5 s after a cut, and has not been built.
 
 **Ended** in version 17 by [one way to dial](one-way-to-dial.md). A client has three connections, and every dial counts under one budget. That budget allows 18 dials a minute, and not the former two, which no client can keep beside the 5 s after a cut.
+
+## Seven dials in 55 s
+
+That change loosened this bug's test from 7 dials to 21, on the argument that a client cannot tell its silence from bug 60's. The argument was half wrong, and **the limit is 7 again**. There are two silences.
+
+| | The dial | What it costs a gateway | Gap |
+|---|---|---|---|
+| A partition, or a full queue of dials | hangs | a SYN | 3 to 3.5 s, as before |
+| A gateway that shakes hands and is then mute, as in this test | opens | a handshake | 10 s more (`dials.mute`), until the client has heard from anyone |
+
+No test of bug 60 changed. What this does not show:
+
+- **For dials that hang, seven is impossible.** `a_buyer_is_answered_within_5_s_of_the_end_of_a_silent_partition` gives a new buyer cuts of 5, 13, 21, 30 and 45 s, in which a dial is lost for good. The buyer cannot tell them apart until they end, so it must dial
+  in each of five spans that do not overlap. With the three dials of its race that is eight, and for a cut of any length it is 14. It makes 19.
+- The TypeScript test of a new client's cut of 13 s models the cut as connections that open and stay dead, which is the second row. It passes because the fourth dial comes at 13.3 to 14.3 s. **With such a cut of 15 s it would fail,** since the fifth comes at 26 s.
+  A real partition completes no handshake, and the Rust test above and the recorded exchanges cover that for every length. Clients that have heard from a gateway keep the short gap in both rows.

@@ -1420,3 +1420,10 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 | `the_first_block_of_a_new_version_waits_for_no_unused_module` | It was expected to fail. It now turns the compiler's threads off, so that whatever is compiled has held up the block, and also checks that a call compiles only its own module |
 | `validation`'s limits on functions and on the gas of compiling | The modules are larger, as the limits are. `every_attack_can_be_deployed` still holds attacks to the old price |
 | `one_nodes_manifests_keep_the_subnets_disruption_budget`, `unequal_cells_grow_if_the_larger_is_named` | They were expected to fail. The first now checks the exact budget, in two namespaces |
+## Version 17: the crowd's second stage
+
+| Test | Change |
+|---|---|
+| "keeps to its budget of dials, ..." | Its limit is 7 again, as it was before it was loosened to 21. [Bug 125](bug-125-more-connections-and-dials.md#seven-dials-in-55-s) says what that leaves |
+| "a second browser signs in with a passkey, ..." | The first browser pressed Buy after it was signed out, which the page no longer allows. It now presses it before, and its call is held until after. The wallet must refuse it with the same words |
+| `a_key_of_version_14_opens_without_a_time` | It rewrote a new key's file, which is now a pack. It now writes the files of versions 14 and 16 itself, and also demands that the key stays its person's, and can be destroyed |

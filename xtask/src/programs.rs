@@ -38,10 +38,14 @@ pub(crate) fn onsale_with_pages(profile: Profile, task: &str, words: Words) -> R
     onsale(profile, task, words)
 }
 
-/// One drill plays the TypeScript client, which has to be built first.
+/// Some drills play the TypeScript client, which has to be built first.
 pub(crate) fn drill(profile: Profile, words: Words) -> Result<()> {
     let mut command = prepare(profile, "gatehouse-drills", "gatehouse-drills")?;
-    if words.words.iter().any(|word| word == "browsers" || word == "festival" || word == "lots") {
+    if words
+        .words
+        .iter()
+        .any(|word| ["browsers", "crowd", "festival", "lots"].iter().any(|drill| word == drill))
+    {
         web::install_tools()?;
         web::build()?;
         command.env("PATH", web::path()?);

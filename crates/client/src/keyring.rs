@@ -8,7 +8,8 @@ mod erasures;
 mod index;
 mod packs;
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -98,28 +99,43 @@ impl Keyring {
 
     /// Makes one if the person has none. It is on disk when this returns.
     pub fn key_of(&self, person: &str) -> io::Result<SealingKey> {
-        if !(1..=PERSON_BYTES_MAX).contains(&person.len()) {
-            return Err(io::Error::new(
-                ErrorKind::InvalidInput,
-                format!("a person's name has 1 to {PERSON_BYTES_MAX} bytes"),
-            ));
+        Ok(self.keys_of(&BTreeSet::from([person]))?[person])
+    }
+
+    /// As [`Self::key_of`] for each, with one wait for the disk.
+    pub fn keys_of<'a>(&self, persons: &BTreeSet<&'a str>) -> io::Result<BTreeMap<&'a str, SealingKey>> {
+        if !persons.iter().all(|person| (1..=PERSON_BYTES_MAX).contains(&person.len())) {
+            let why = format!("a person's name has 1 to {PERSON_BYTES_MAX} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidInput, why));
         }
-        let salt = self.salt()?;
-        loop {
-            // Of several that make a person's key at once, all take the one that is first in the index.
-            if let Some(key) = self.first_key_of(salt, person)? {
-                return Ok(key);
+        let mut keys = BTreeMap::new();
+        while keys.len() < persons.len() {
+            let (salt, mut made) = (self.salt()?, Vec::new());
+            for &person in persons {
+                // Of several that make a person's key at once, all take the one that is first in the index.
+                if let Entry::Vacant(entry) = keys.entry(person) {
+                    match self.first_key_of(salt, person)? {
+                        Some(key) => _ = entry.insert(key),
+                        None => made.push(self.make_key(person)?),
+                    }
+                }
             }
-            let (HpkePublicKey(point), secret) = HPKE.generate_key_pair().map_err(io::Error::other)?;
-            let id = self.store(StoredKey {
-                tenant: Some(self.tenant),
-                person: person.into(),
-                public: SealingKey { id: KeyId::default(), point: borsh::from_slice(&point)? },
-                secret: secret.secret_bytes().into(),
-                made_us: self.time_after_erasures(person)?,
-            })?;
-            self.add_to_index(salt, person, id)?;
+            self.store(&mut made)?;
+            made.iter().try_for_each(|key| self.add_to_index(salt, &key.person, key.public.id))?;
         }
+        Ok(keys)
+    }
+
+    /// It has no id until it is stored.
+    fn make_key(&self, person: &str) -> io::Result<StoredKey> {
+        let (HpkePublicKey(point), secret) = HPKE.generate_key_pair().map_err(io::Error::other)?;
+        Ok(StoredKey {
+            tenant: Some(self.tenant),
+            person: person.into(),
+            public: SealingKey { id: KeyId::default(), point: borsh::from_slice(&point)? },
+            secret: secret.secret_bytes().into(),
+            made_us: self.time_after_erasures(person)?,
+        })
     }
 
     fn first_key_of(&self, salt: Salt, person: &str) -> io::Result<Option<SealingKey>> {

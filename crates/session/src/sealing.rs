@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tess_client::{Keyring, Opened, SealingKey};
+use tess_client::{Keyring, Opened};
 use tess_interface::{Handler, Numbers, Type};
 use tess_protocol::TenantId;
 use tokio::task::spawn_blocking;
@@ -32,22 +32,22 @@ impl Sealing {
 
     /// Seals each field that is given in the clear, and leaves those that are sealed already.
     pub async fn seal(&self, kind: &Type, json: Value) -> Result<Value> {
-        // Finding a key waits for the disk, and one request's fields are usually of one person.
-        let mut last: Option<(String, SealingKey)> = None;
-        self.change_each(kind, json, move |keyring, content, field| {
-            if field.get("sealed").is_some() {
-                return Ok(());
+        self.change_all(kind, json, |keyring, fields| {
+            let mut clear = Vec::new();
+            for (content, field) in fields.into_iter().filter(|(_, field)| field.get("sealed").is_none()) {
+                let given = Clear::deserialize(field.take()).ok();
+                let Clear { person, value } =
+                    given.context(r#"give a sealed field as {"person": NAME, "value": VALUE}"#)?;
+                // The encoder's error would quote the value, and erasing a person does not reach the logs.
+                let value =
+                    content.encode(&value).ok().with_context(|| format!("its `value` is not {content}"))?;
+                clear.push(((person, value), field));
             }
-            let clear = Clear::deserialize(field.take()).ok();
-            let Clear { person, value } =
-                clear.context(r#"give a sealed field as {"person": NAME, "value": VALUE}"#)?;
-            // The encoder's error would quote the value, and erasing a person does not reach the logs.
-            let value =
-                content.encode(&value).ok().with_context(|| format!("its `value` is not {content}"))?;
-            let known = last.take().filter(|(of, _)| *of == person).map(|(_, key)| key);
-            let key = known.map_or_else(|| keyring.key_of(&person), Ok)?;
-            *field = json!({ "sealed": hex::encode(key.seal(&value)?), "of": [] });
-            last = Some((person, key));
+            let (clear, fields): (Vec<_>, Vec<_>) = clear.into_iter().unzip();
+            let keys = keyring.keys_of(&clear.iter().map(|(person, _)| person.as_str()).collect())?;
+            for ((person, value), field) in clear.iter().zip(fields) {
+                *field = json!({ "sealed": hex::encode(keys[person.as_str()].seal(value)?), "of": [] });
+            }
             Ok(())
         })
         .await
@@ -115,17 +115,28 @@ impl Sealing {
     async fn change_each(
         &self,
         kind: &Type,
-        mut json: Value,
+        json: Value,
         mut change: impl FnMut(&Keyring, &Type, &mut Value) -> Result<()> + Send + 'static,
+    ) -> Result<Value> {
+        self.change_all(kind, json, move |keyring, fields| {
+            fields.into_iter().try_for_each(|(content, field)| change(keyring, content, field))
+        })
+        .await
+    }
+
+    /// `change` runs on another thread, and is given each sealed field with the type of its content.
+    async fn change_all(
+        &self,
+        kind: &Type,
+        mut json: Value,
+        change: impl FnOnce(&Keyring, Vec<(&Type, &mut Value)>) -> Result<()> + Send + 'static,
     ) -> Result<Value> {
         if !kind.has_sealed() {
             return Ok(json);
         }
         let (keyring, kind) = (self.keyring()?, kind.clone());
         spawn_blocking(move || {
-            kind.sealed_in(&mut json)
-                .into_iter()
-                .try_for_each(|(content, field)| change(&keyring, content, field))?;
+            change(&keyring, kind.sealed_in(&mut json))?;
             Ok(json)
         })
         .await?

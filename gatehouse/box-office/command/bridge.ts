@@ -6,8 +6,9 @@ import { once } from "node:events";
 import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { request } from "undici";
+import { getGlobalDispatcher } from "undici";
 import { explain } from "../shared/event.ts";
+import { requestText } from "./http-client.ts";
 import type { Provider } from "./provider.ts";
 import { CELL_PREFIX, type Tess } from "./tess.ts";
 
@@ -18,6 +19,9 @@ const PASS_SECONDS = 10 * 365 * 86_400;
 
 /** Repeating the request at once would not help. */
 export class Refused extends Error {}
+
+/** The call may have run, and the bridge goes on sending it. */
+export class Unfinished extends Error {}
 
 interface Running {
   pid: number;
@@ -62,18 +66,20 @@ export class Bridge {
 
   async #request<T>(path: string, fields: object): Promise<{ value: T; height: number }> {
     const { address, authorization } = this.#find();
-    const response = await request(`http://${address}/${path}`, {
+    const { status, text } = await requestText(getGlobalDispatcher(), {
+      origin: `http://${address}`,
+      path: `/${path}`,
       method: "POST",
       headers: { authorization },
       body: JSON.stringify({ cell: CELL_PREFIX + this.id, ...fields }),
     });
-    const answer = JSON.parse(await response.body.text());
-    if (response.statusCode === 200) return answer;
+    const answer = JSON.parse(text);
+    if (status === 200) return answer;
     if (answer.verdict === "refused") throw new Refused(explain(answer.value));
     if (answer.verdict === "failed")
       throw new Refused(`That failed (${JSON.stringify(answer.value)}). Please tell the organiser.`);
-    throw new Error(
-      `the bridge answered ${response.statusCode}: ${answer.error ?? JSON.stringify(answer.value)}`,
+    throw new (answer.verdict ? Unfinished : Error)(
+      `the bridge answered ${status}: ${answer.error ?? JSON.stringify(answer.value)}`,
     );
   }
 

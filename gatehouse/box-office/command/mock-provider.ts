@@ -22,7 +22,7 @@ interface Entry {
 }
 
 export class MockProvider {
-  readonly app: Express = express();
+  readonly app: Express = express().disable("etag");
   readonly ledger: Payment[] = [];
   /** Runs once money has moved, before the bridge is told. */
   afterPayment: () => void = () => {};

@@ -1,8 +1,12 @@
 // What only the organiser's server can do for a device: vouch for its card, and carry its sign-in.
 // It keeps no state, and each request may be repeated.
 
+import { createPublicKey, verify, type KeyObject } from "node:crypto";
+import { promisify } from "node:util";
+import { encode } from "@tessellate/client";
 import { z } from "zod";
-import { cardStatement, detailsStatement, isSigned } from "../shared/card-reference.ts";
+import { cardStatement, detailsStatement } from "../shared/card-reference.ts";
+import { Batches } from "./batches.ts";
 import { Refused, type Bridge } from "./bridge.ts";
 import type { Fingerprints } from "./fingerprints.ts";
 import { forgottenMs, personOf } from "./forget.ts";
@@ -10,6 +14,9 @@ import type { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
 const FORGOTTEN = "The organiser has just erased your details, so this card was not taken.";
+
+/** The most that each takes of a call's arguments, apart from the text that is sealed. */
+const [ENROLMENT_BYTES, DETAILS_BYTES] = [53, 404];
 
 const key = z.string().regex(/^[0-9a-f]{64}$/);
 const bytes = z.string().regex(/^(?:[0-9a-f]{2})*$/);
@@ -43,43 +50,63 @@ const signIn = z.object({
   }),
 });
 
+const verifyOnAnotherThread = promisify(verify);
+
+function publicKeyOf(hex: string): KeyObject {
+  const x = Buffer.from(hex, "hex").toString("base64url");
+  return createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
+}
+
+async function isSigned(statement: string, signature: string, key: KeyObject): Promise<boolean> {
+  return (
+    /^[0-9a-f]{128}$/.test(signature) &&
+    verifyOnAnotherThread(null, encode("string", statement), key, Buffer.from(signature, "hex"))
+  );
+}
+
 export class Office {
+  readonly #enrolments: Batches<number>;
+  readonly #details: Batches<boolean>;
+
   constructor(
     private readonly tess: Tess,
     private readonly event: Deployed,
     private readonly fingerprints: Fingerprints,
     private readonly bridge: Bridge,
     private readonly provider: Provider,
-  ) {}
+  ) {
+    this.#enrolments = new Batches(bridge, "enrol");
+    this.#details = new Batches(bridge, "set_details");
+  }
 
   async enrol(body: unknown): Promise<object> {
     const { key, setup, contact, signed_in_to, given_ms, signature } = enrolment.parse(body);
     const [{ cell, terms }, arrivedMs] = [this.event, Date.now()];
-    const card = await this.provider.setup(setup);
-    if (!card || !(await isSigned(cardStatement(cell), card.reference, key)))
+    const [card, device] = [await this.provider.setup(setup), publicKeyOf(key)];
+    if (!card || !(await isSigned(cardStatement(cell), card.reference, device)))
       throw new Refused("No card has been verified for this device.");
     // The card's reference is enough to open an account. Any change of one needs the device's word for these very details.
     const isDevices = await isSigned(
       detailsStatement(cell, setup, contact, signed_in_to, given_ms),
       signature,
-      key,
+      device,
     );
     if (!isDevices && (signed_in_to !== null || (await this.bridge.read("holders", key)).value !== null))
       throw new Refused("Only the device that has this account can change its card or its address.");
     const fingerprint = this.fingerprints.of(card.fingerprint);
-    const { value: buyer } = await this.bridge.call<number>("enrol", {
-      holder: key,
-      fingerprint,
-      signed_in_to,
-    });
+    const { value: buyer } = await this.#enrolments.call(
+      { holder: key, fingerprint, signed_in_to },
+      ENROLMENT_BYTES,
+    );
     // A device whose clock has jumped ahead must not bar its own later changes.
     const givenMs = isDevices ? Math.min(given_ms, arrivedMs) : 0;
     const person = personOf(this.event, buyer);
     const isForgotten = (): boolean => givenMs <= forgottenMs(this.tess, terms.id, buyer);
     if (isForgotten()) throw new Refused(FORGOTTEN);
     const details = { card: { person, value: card.token }, contact: { person, value: contact } };
-    const { value: isNewest, height } = await this.bridge
-      .call<boolean>("set_details", { holder: key, given_ms: givenMs, fingerprint, ...details })
+    const detailsBytes = DETAILS_BYTES + Buffer.byteLength(card.token + contact.name + contact.email);
+    const { value: isNewest, height } = await this.#details
+      .call({ holder: key, given_ms: givenMs, fingerprint, ...details }, detailsBytes)
       .finally(async () => {
         if (!isForgotten()) return;
         // The bridge may have sealed them after `forget`, under a new key.

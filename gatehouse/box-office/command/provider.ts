@@ -2,6 +2,7 @@
 
 import { Agent, request } from "undici";
 import { z } from "zod";
+import { requestText } from "./http-client.ts";
 
 const SECRET = "GATEHOUSE_PROVIDER_SECRET";
 const ANSWER_MS_MAX = 30_000;
@@ -80,9 +81,9 @@ export class Provider {
         "accept-encoding": "identity",
         "cache-control": "no-cache, no-store",
       };
-      const options = { headers, dispatcher: this.#dispatcher };
-      const { statusCode, body } = await request(`${this.url}/${path}`, options);
-      const text = await body.text();
+      const { origin, pathname, search } = new URL(`${this.url}/${path}`);
+      const options = { origin, path: pathname + search, method: "GET", headers };
+      const { status: statusCode, text } = await requestText(this.#dispatcher, options);
       const parsed =
         [200, 404].includes(statusCode) &&
         schema.safeParse(statusCode === 200 ? JSON.parse(text) : undefined);

@@ -3,11 +3,11 @@
 import { once } from "node:events";
 import { createServer, type RequestListener } from "node:http";
 import { Cell, Client, fromHex, parseCell, passIssuer } from "@tessellate/client";
-import express, { type ErrorRequestHandler, type RequestHandler } from "express";
-import { ZodError } from "zod";
+import express, { type ErrorRequestHandler } from "express";
 import { EventCell } from "../shared/event-cell.ts";
 import type { Welcome } from "../shared/session.ts";
-import { Bridge, Refused } from "./bridge.ts";
+import { HEADERS, jsonRoute, sendError, sendJson } from "./api.ts";
+import { Bridge } from "./bridge.ts";
 import { networkOf } from "./deploy.ts";
 import { EventProof } from "./event-proof.ts";
 import type { EventFile } from "./event-schema.ts";
@@ -26,13 +26,6 @@ import { UnclearCharges } from "./unclear-charges.ts";
 /** Together these leave the bridge room to report payments, however many strangers ask. */
 const AT_ONCE = { enrolments: 1024, signIns: 64, passes: 1024 };
 const BACKLOG = 4096;
-const HEADERS = {
-  "Cache-Control": "no-store",
-  "Content-Security-Policy":
-    "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src data:; connect-src * data:; frame-ancestors 'none'",
-  "Referrer-Policy": "no-referrer",
-  "X-Content-Type-Options": "nosniff",
-};
 
 export interface ServeOptions {
   listen?: string;
@@ -67,40 +60,32 @@ export async function serve(
     throw new Error("this folder lacks the event's keys. Send joins and sign-ins to the one that has them");
   };
 
-  const app = express().disable("x-powered-by").disable("etag");
-  app.use((_, response, next) => (response.set(HEADERS), next()));
-  app.use("/api", express.json({ limit: "16kb" }));
-  app.get("/api/welcome", (_, response) => {
-    const welcome: Welcome = {
-      network,
-      origin_network: deployed.terms.site.network,
-      cell,
-      module,
-      card_page: `${event.provider}/card`,
-      time_ms: Date.now(),
-    };
-    response.json(welcome);
+  const welcome = (): Welcome => ({
+    network,
+    origin_network: deployed.terms.site.network,
+    cell,
+    module,
+    card_page: `${event.provider}/card`,
+    time_ms: Date.now(),
   });
-  app.post(
-    "/api/enrol",
-    limited(AT_ONCE.enrolments, (body) => needOffice().enrol(body)),
-  );
-  app.post(
-    "/api/sign-in",
-    limited(AT_ONCE.signIns, (body) => needOffice().signIn(body)),
-  );
-  app.post(
-    "/api/pass",
-    limited(AT_ONCE.passes, (body) => givePass(lookups, issuePass, body)),
-  );
-  app.use(pageFiles(), answerError);
-
-  // Nearly all requests are for this, and Express would triple their cost.
   const proof = new EventProof(reader, HEADERS);
-  const route: RequestListener = (request, response) =>
-    request.url === "/api/event" && request.method === "GET"
-      ? void proof.send(response)
-      : app(request, response);
+  const routes = new Map<string, RequestListener>([
+    ["GET /api/event", (_, response) => void proof.send(response)],
+    ["GET /api/welcome", (_, response) => sendJson(response, 200, welcome())],
+    ["POST /api/enrol", jsonRoute(AT_ONCE.enrolments, async (body) => needOffice().enrol(body))],
+    ["POST /api/sign-in", jsonRoute(AT_ONCE.signIns, async (body) => needOffice().signIn(body))],
+    ["POST /api/pass", jsonRoute(AT_ONCE.passes, (body) => givePass(lookups, issuePass, body))],
+  ]);
+
+  const pages = express().disable("x-powered-by").disable("etag");
+  const onError: ErrorRequestHandler = (error, request, response, _next) =>
+    sendError(request, response, error);
+  pages.use((_, response, next) => (response.set(HEADERS), next()));
+  pages.use(pageFiles(), onError);
+  const route: RequestListener = (request, response) => {
+    const [method, path] = [request.method === "HEAD" ? "GET" : request.method, request.url!.split("?", 1)];
+    (routes.get(`${method} ${path}`) ?? pages)(request, response);
+  };
   const local = await listen(route, address ?? `127.0.0.1:${new URL(event.site).port || 7480}`);
   console.log(`Serving on ${local}. Buyers go to ${event.site}, and gate staff to ${event.site}/gate`);
 }
@@ -125,25 +110,3 @@ export async function listen(app: RequestListener, address: string): Promise<str
   await once(createServer(app).listen({ host, port: Number(port), backlog: BACKLOG }), "listening");
   return address;
 }
-
-function limited(most: number, answer: (body: unknown) => Promise<object>): RequestHandler {
-  let underWay = 0;
-  return async (request, response) => {
-    if (underWay >= most) return void response.status(503).json({ error: "The box office is busy." });
-    try {
-      underWay++;
-      response.json(await answer(request.body));
-    } finally {
-      underWay--;
-    }
-  };
-}
-
-const answerError: ErrorRequestHandler = (error: Error & { status?: number }, request, response, _next) => {
-  if (error instanceof ZodError) return void response.status(400).json({ error: error.issues[0].message });
-  const status = error instanceof Refused ? 403 : (error.status ?? 503);
-  if (status >= 500) console.error(`${request.path}: ${error.message}`);
-  response
-    .status(status)
-    .json({ error: status < 500 ? error.message : "The box office cannot do that just now." });
-};

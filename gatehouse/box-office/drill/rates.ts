@@ -8,6 +8,7 @@ import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { encode, fromHex, newSecretKey, parseCell, publicKeyOf, toHex, urlOf } from "@tessellate/client";
 import pMap from "p-map";
 import { request } from "undici";
@@ -17,7 +18,10 @@ import { EventCell } from "../shared/event-cell.ts";
 import { until } from "./crowd.ts";
 import { Organiser } from "./organiser.ts";
 
-const AT_ONCE = 500;
+/** One server takes no more joins at once. An order takes 200 ms, so this allows 5,000 a second. */
+const AT_ONCE = 1000;
+/** The first byte of a response that has a verdict. */
+const OUTCOMES = 0;
 const [tess, count, out] = [
   resolve(process.argv[2]),
   Number(process.argv[3]),
@@ -56,15 +60,15 @@ const buyers = Array.from({ length: count }, (_, index) => {
   return { key: toHex(publicKeyOf(secretKey)), setup, signature, order: bytes, pass: "" };
 });
 
-async function post(url: string, body: string | Uint8Array): Promise<string> {
+async function post(url: string, body: string | Uint8Array): Promise<Buffer> {
   const response = await request(url, {
     method: "POST",
     headers: { "content-type": "application/json" },
     body,
   });
-  const text = await response.body.text();
-  assert.equal(response.statusCode, 200, text);
-  return text;
+  const bytes = Buffer.from(await response.body.arrayBuffer());
+  if (response.statusCode !== 200) assert.fail(String(bytes));
+  return bytes;
 }
 
 async function timed(name: string, items: number, work: () => Promise<unknown>): Promise<void> {
@@ -97,7 +101,9 @@ await timed("joined", count, () =>
 await timed("passes", count, () =>
   forEach(
     async (it) =>
-      (it.pass = JSON.parse(await post(`${organiser.site}/api/pass`, JSON.stringify({ key: it.key }))).pass),
+      (it.pass = JSON.parse(
+        String(await post(`${organiser.site}/api/pass`, JSON.stringify({ key: it.key }))),
+      ).pass),
   ),
 );
 await until("the last turn", async () => {
@@ -105,9 +111,11 @@ await until("the last turn", async () => {
   return stamp.timeUs > Number(values[0]!.time_us) + 1000 * count;
 });
 await timed("ordered and charged", count, async () => {
-  await forEach(({ order, pass }, index) =>
-    post(`${nodes[index % nodes.length]}/v1/call?pass=${pass}`, order),
-  );
+  await forEach(async ({ order, pass }, index) => {
+    // A node that is too busy says so, and the order then goes to the next.
+    while ((await post(`${nodes[index++ % nodes.length]}/v1/call?pass=${pass}`, order))[0] !== OUTCOMES)
+      await sleep(100);
+  });
   await settled("charges", count);
 });
 await timed("refunded", 2 * count, () =>

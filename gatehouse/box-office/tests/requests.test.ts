@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { Batches } from "../command/batches.ts";
+import { Refused, Unfinished } from "../command/bridge.ts";
 import { Lookups } from "../command/lookups.ts";
 import { onFreePort } from "../drill/organiser.ts";
 import { buyerAt, placeOf } from "../shared/draw.ts";
@@ -60,6 +62,39 @@ test("a burst of look-ups takes a few reads at a time, and each gets its own val
   const seen = await Promise.all(keys.map((key) => lookups.read(key as never)));
 
   assert.deepEqual([seen.map((it) => it.values), counts.reads, counts.most], [keys, 108, 8]);
+});
+
+/** Calls for each number at once. Returns how each ended, and how many items each call to the bridge had. */
+async function batched(numbers: number[], bytes: number, failure?: Error) {
+  const sizes: number[] = [];
+  const call = async (method: string, { items, n }: { items: { n: number }[]; n: number }) => {
+    sizes.push(items?.length ?? 1);
+    if (method === "add" && n < 0) throw new Refused("negative");
+    if (method === "add_all" && failure) throw failure;
+    return { value: items?.map(({ n }) => (n < 0 ? null : n)) ?? n, height: 1 };
+  };
+  const batches = new Batches<number>({ call } as never, "add");
+  const end = (n: number) =>
+    batches.call({ n }, bytes).then(
+      ({ value }) => value,
+      ({ message }) => message,
+    );
+  return { endings: await Promise.all(numbers.map(end)), sizes };
+}
+
+test("a burst of calls shares a few, within the limit on arguments, and a refused one goes again alone", async () => {
+  assert.deepEqual(await batched([0, 1, -2, 3, 4, 5], 5000), {
+    endings: [0, 1, "negative", 3, 4, 5],
+    sizes: [1, 3, 1, 2],
+  });
+});
+
+test("the items of a call that fails go again alone, but not those of one that may yet run", async () => {
+  assert.deepEqual((await batched([0, 1, 2], 1, new Refused("full"))).endings, [0, 1, 2]);
+  assert.deepEqual(await batched([0, 1, 2], 1, new Unfinished("unknown")), {
+    endings: [0, "unknown", "unknown"],
+    sizes: [1, 2],
+  });
 });
 
 test("the draw can be undone", () => {

@@ -12,6 +12,7 @@ import { until } from "../drill/crowd.ts";
 import { freeOrigin } from "../drill/organiser.ts";
 import { Buyer } from "../shared/buyer.ts";
 import { eventViews } from "../shared/event-views.ts";
+import { explain } from "../shared/event.ts";
 import { Session } from "../shared/session.ts";
 import { keyring, openSale, organiser, read } from "./sale.ts";
 
@@ -52,6 +53,26 @@ test("a buyer who has joined through a second server is erased by one `forget`",
   assert.deepEqual([read("contacts", String(number)).value, keyring()], [undefined, before]);
   server.kill("SIGTERM");
   assert.deepEqual(await once(server, "exit"), [0, null]);
+});
+
+test("buyers who join at once get their own numbers and refusals, and one of them is erased alone", async () => {
+  const contactOf = (index: number) => ({ name: `${"语".repeat(90)} ${index}`, email: "a@example.org" });
+  const cardOf = (index: number) => `8${index % 59}1`;
+  const joins = Array.from({ length: 60 }, (_, index) => {
+    const buyer = at(organiser.site);
+    return { buyer, setup: organiser.verify(buyer, cardOf(index)), contact: contactOf(index) };
+  });
+
+  const endings = await Promise.allSettled(joins.map((it) => it.buyer.enrol(it.setup, it.contact)));
+
+  const refusals = endings.flatMap((it) => (it.status === "rejected" ? it.reason.message : []));
+  assert.deepEqual(refusals, [explain("CardUsed")]);
+  const numbers = endings.map((it) => (it.status === "fulfilled" ? it.value : undefined));
+  await organiser.run("forget", `summer/${numbers[30]}`, "--confirm");
+  const contacts = new Map<number, { value?: object }>(read("contacts"));
+  for (const [index, number] of numbers.entries())
+    if (number !== undefined)
+      assert.deepEqual(contacts.get(number)!.value, index === 30 ? undefined : contactOf(index));
 });
 
 test("a server with only the issuer's key lets a buyer order while the first is down, and takes no card", async () => {

@@ -30,8 +30,10 @@ export function equal(a: Uint8Array, b: Uint8Array): boolean {
 
 /** The low `width` bytes of `value` in two's complement, lowest first. */
 export function littleEndian(value: number | bigint, width: number): Uint8Array {
-  const whole = BigInt(value);
-  return Uint8Array.from({ length: width }, (_, i) => Number((whole >> BigInt(8 * i)) & 0xffn));
+  const bytes = new Uint8Array(width);
+  for (let at = 0, rest = BigInt(value); at < width && rest !== 0n; rest >>= 8n)
+    bytes[at++] = Number(rest & 0xffn);
+  return bytes;
 }
 
 export function bigEndian(value: number | bigint, width: number): Uint8Array {

@@ -23,7 +23,7 @@ const ID_PREFIX: &[u8; 4] = b"key2";
 const RECORD_BYTES: usize = 512;
 const KEYS_MAX: usize = 256;
 /// While keys are being made side by side, packs are begun this far apart, so that a crowd makes few files.
-const BUSY_INTERVAL: Duration = Duration::from_millis(20);
+const BUSY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// This process's writer for each folder.
 static WRITERS: Mutex<BTreeMap<PathBuf, Arc<Writer>>> = Mutex::new(BTreeMap::new());
@@ -43,20 +43,24 @@ struct Pack {
 }
 
 impl Keyring {
-    /// Gives the key an id, and returns that once the key and its name are on the disk.
-    pub(super) fn store(&self, mut key: StoredKey) -> io::Result<KeyId> {
+    /// Gives each key an id, and returns once the keys and their names are on the disk.
+    pub(super) fn store(&self, keys: &mut [StoredKey]) -> io::Result<()> {
         let writer = WRITERS.lock().entry(self.folder.clone()).or_default().clone();
-        let pack = writer.add(&mut key)?;
-        let written = pack.written.get_or_init(|| {
-            let mut turn = writer.turn.lock();
-            thread::sleep(turn.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now())));
-            writer.open.lock().take_if(|open| Arc::ptr_eq(open, &pack));
-            let records = pack.records.lock();
-            let is_busy = (2..KEYS_MAX).contains(&(records.len() / RECORD_BYTES));
-            *turn = is_busy.then(|| Instant::now() + BUSY_INTERVAL);
-            self.create(&name_of(pack.first), &records).and_then(|()| self.sync())
-        });
-        written.as_ref().map(|()| key.public.id).map_err(|it| io::Error::new(it.kind(), it.to_string()))
+        for pack in keys.iter_mut().map(|key| writer.add(key)).collect::<io::Result<Vec<_>>>()? {
+            let written = pack.written.get_or_init(|| self.write(&writer, &pack));
+            written.as_ref().map_err(|it| io::Error::new(it.kind(), it.to_string()))?;
+        }
+        Ok(())
+    }
+
+    fn write(&self, writer: &Writer, pack: &Arc<Pack>) -> io::Result<()> {
+        let mut turn = writer.turn.lock();
+        thread::sleep(turn.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now())));
+        writer.open.lock().take_if(|open| Arc::ptr_eq(open, pack));
+        let records = pack.records.lock();
+        let is_busy = (2..KEYS_MAX).contains(&(records.len() / RECORD_BYTES));
+        *turn = is_busy.then(|| Instant::now() + BUSY_INTERVAL);
+        self.create(&name_of(pack.first), &records).and_then(|()| self.sync())
     }
 
     /// The file that holds the key.

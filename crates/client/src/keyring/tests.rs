@@ -273,20 +273,22 @@ fn keys_of(keyring: &Keyring, persons: &[String]) -> Vec<SealingKey> {
     })
 }
 
-/// Makes keys until a pack has several, and returns the persons and keys of that one.
+/// The persons and keys of a pack that has several.
 fn shared_pack(keyring: &Keyring) -> Vec<(String, SealingKey)> {
-    for round in 0..100 {
-        let persons = Vec::from_iter((0..32).map(|at| format!("buyer {round}/{at}")));
-        let keys = keys_of(keyring, &persons);
-        if let Some(file) = keys.iter().find(|key| key.id[15] == 2).map(|key| keyring.file_of(key.id)) {
-            return persons
-                .into_iter()
-                .zip(keys)
-                .filter(|(_, key)| keyring.file_of(key.id) == file)
-                .collect();
-        }
-    }
-    panic!("keys that were made at once never shared a file")
+    let keys = keyring.keys_of(&["ann", "bob", "cat"].into()).unwrap();
+    assert_eq!(Vec::from_iter(keys.values().map(|key| key.id[15])), [0, 1, 2]);
+    keys.into_iter().map(|(person, key)| (person.into(), key)).collect()
+}
+
+#[test]
+fn more_keys_than_a_pack_holds_are_made_at_once() {
+    let (_folder, keyring) = keyring();
+    let persons = Vec::from_iter((0..600).map(|at| at.to_string()));
+
+    let keys = keyring.keys_of(&persons.iter().map(String::as_str).collect()).unwrap();
+
+    assert_eq!(BTreeSet::from_iter(keys.values().map(|key| keyring.file_of(key.id))).len(), 3);
+    assert!(keys.iter().all(|(person, key)| keyring.key_of(person).unwrap() == *key));
 }
 
 #[test]

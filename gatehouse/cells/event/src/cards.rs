@@ -48,6 +48,24 @@ pub struct Contact {
     pub email: String,
 }
 
+/// The arguments of [`enrol`].
+#[data]
+pub struct Enrolment {
+    pub holder: PublicKey,
+    pub fingerprint: Fingerprint,
+    pub signed_in_to: Option<u32>,
+}
+
+/// The arguments of [`set_details`].
+#[data]
+pub struct Details {
+    pub holder: PublicKey,
+    pub given_ms: u64,
+    pub fingerprint: Fingerprint,
+    pub card: Sealed<String>,
+    pub contact: Sealed<Contact>,
+}
+
 /// The office has seen the provider verify this card for this key. Replies with the buyer's number, after opening an account if the key has none.
 /// A passkey can sign in any key, so an account that came that way gets the card only if the device names it as `signed_in_to`.
 ///
@@ -58,15 +76,34 @@ pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u
     Terms::get().require_not_over()?;
     require(fingerprint.starts_with(&KEYED), Refusal::Invalid)?;
     require(unkeyed().next().is_none(), Refusal::Rekeying)?;
-    let buyer = HOLDERS.get(&holder).unwrap_or_else(|| accounts::open(holder));
-    require(signed_in_to == Some(buyer) || !Account::get(buyer)?.came_by_sign_in(), Refusal::KeyUsed)?;
-    if let Some(first_user) = FINGERPRINTS.get(&fingerprint) {
-        require(first_user == buyer, Refusal::CardUsed)?;
-    } else {
+    let (known, first_user) = (HOLDERS.get(&holder), FINGERPRINTS.get(&fingerprint));
+    if let Some(buyer) = known {
+        require(signed_in_to == known || !Account::get(buyer)?.came_by_sign_in(), Refusal::KeyUsed)?;
+    }
+    require(first_user.is_none() || first_user == known, Refusal::CardUsed)?;
+    let buyer = known.unwrap_or_else(|| accounts::open(holder));
+    if first_user.is_none() {
         FINGERPRINTS.insert(&fingerprint, &buyer);
     }
     reserve::refill();
     Ok(buyer)
+}
+
+/// [`enrol`] for each in turn, with `None` for a refusal. One key's calls pass through one node, which takes too few for a crowd.
+///
+/// Nothing undoes an item that is refused, so [`enrol`] and [`set_details`] must refuse before they write.
+#[call]
+pub fn enrol_all(items: Vec<Enrolment>) -> Result<Vec<Option<u32>>, Refusal> {
+    require_office()?;
+    Ok(items.into_iter().map(|it| enrol(it.holder, it.fingerprint, it.signed_in_to).ok()).collect())
+}
+
+/// The same for [`set_details`].
+#[call]
+pub fn set_details_all(items: Vec<Details>) -> Result<Vec<Option<bool>>, Refusal> {
+    require_office()?;
+    let set = |it: Details| set_details(it.holder, it.given_ms, it.fingerprint, it.card, it.contact).ok();
+    Ok(items.into_iter().map(set).collect())
 }
 
 /// It counts against the order's own card, which the buyer may have changed since.
@@ -97,10 +134,10 @@ pub fn set_details(
     if GIVEN_MS.get(&buyer) > Some(given_ms) {
         return Ok(false);
     }
+    let account = Account::get(buyer)?;
     if has_other_sealing_key(buyer, &card) {
         CARDS_USED.range((buyer, 0)..=(buyer, u32::MAX)).for_each(|(_, used)| DECLINES.remove(&used));
     }
-    let account = Account::get(buyer)?;
     CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
     ACCOUNTS.insert(&buyer, &Account { declines: DECLINES.get(&fingerprint).unwrap_or(0), ..account });
     GIVEN_MS.insert(&buyer, &given_ms);

@@ -1,6 +1,6 @@
 use gatehouse_event::Refusal;
 use gatehouse_event::accounts::{BUYERS, HOLDERS, SIGN_INS_AN_HOUR, add_passkey, restore, sign_in};
-use gatehouse_event::cards::{enrol, set_details};
+use gatehouse_event::cards::{CARDS, Details, Enrolment, enrol, enrol_all, set_details, set_details_all};
 use gatehouse_event::gates::set_gate;
 use tess_cell::Sealed;
 use tess_cell::passkey::{Action, Approval, Denial};
@@ -21,6 +21,28 @@ fn a_card_opens_one_account_even_after_its_buyer_has_changed_cards() {
     assert_eq!(festival.net.call(&buyer(1), own_word), refused(Refusal::Forbidden));
     assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::Forbidden));
     assert_eq!(festival.net.get(festival.cell, &BUYERS), Some(1));
+}
+
+#[test]
+fn an_item_of_a_batch_that_is_refused_changes_nothing_and_spares_the_others() {
+    let Festival { mut net, cell, .. } = Festival::on_sale(1);
+    let cards =
+        [(1, 0), (2, 5), (3, 5), (2, 5), (4, 6)].map(|(at, card)| (buyer(at).key(), fingerprint(card)));
+    let enrolments =
+        Vec::from(cards.map(|(holder, fingerprint)| Enrolment { holder, fingerprint, signed_in_to: None }));
+    let details = Vec::from(cards.map(|(holder, fingerprint)| {
+        let (card, contact) = (Sealed::from_bytes(vec![1]), Sealed::from_bytes(vec![]));
+        Details { holder, given_ms: 0, fingerprint, card, contact }
+    }));
+    assert_eq!(net.call(&buyer(0), enrol_all::call(cell, &enrolments)), refused(Refusal::Forbidden));
+
+    let numbers = net.call(&office(), enrol_all::call(cell, &enrolments)).unwrap();
+    let are_set = net.call(&office(), set_details_all::call(cell, &details)).unwrap();
+
+    assert_eq!(numbers, [None, Some(1), None, Some(1), Some(2)]);
+    assert_eq!(are_set, [None, Some(true), None, Some(true), Some(true)]);
+    assert_eq!((net.get(cell, &BUYERS), net.entry(cell, &HOLDERS, &buyer(3).key())), (Some(3), None));
+    assert_eq!(net.entries(cell, &CARDS).len(), 3);
 }
 
 #[test]
