@@ -167,6 +167,8 @@ test("a second tab does not replace a passkey that a closed one has left on its 
   await caught;
   await two.syncFrom(one);
   await closed.page.close();
+  // The browser frees a closed tab's lock a moment later.
+  await buyer.page.evaluate(`navigator.locks.request("tessellate-adding-passkey", () => {})`);
 
   await press(buyer.page, "Add a passkey", /has a passkey for this account already/);
 });

@@ -26,10 +26,10 @@ test("on a small desktop, a lost seat is told in view, however far the page has 
   await buyer.owns("1E", "£750");
   const gate = signal();
   const { caught } = buyer.stopCallsUntil(gate.promise);
-  await buyer.choose("20A");
+  await buyer.choose("16A");
   await caught;
-  await rival.choose("20A");
-  await rival.sees("20A", "held");
+  await rival.choose("16A");
+  await rival.sees("16A", "held");
 
   gate.give();
 
@@ -46,7 +46,7 @@ test("a hold that lapses is told in view", async () => {
   await buyer.page.route("**/shop.json", (route) => route.fulfill({ json }));
   await buyer.page.reload();
 
-  await buyer.choose("19A");
+  await buyer.choose("15A");
 
   assert(await isInView(buyer, /Your hold has lapsed/));
 });
