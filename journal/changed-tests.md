@@ -1427,3 +1427,5 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 | "keeps to its budget of dials, ..." | Its limit is 7 again, as it was before it was loosened to 21. [Bug 125](bug-125-more-connections-and-dials.md#seven-dials-in-55-s) says what that leaves |
 | "a second browser signs in with a passkey, ..." | The first browser pressed Buy after it was signed out, which the page no longer allows. It now presses it before, and its call is held until after. The wallet must refuse it with the same words |
 | `a_key_of_version_14_opens_without_a_time` | It rewrote a new key's file, which is now a pack. It now writes the files of versions 14 and 16 itself, and also demands that the key stays its person's, and can be destroyed |
+| "a second tab does not replace a passkey ..." | It failed once, because it took a closed tab's lock to be free at once. It now waits for that lock, and demands the same |
+| Two tests that patched the mock provider's Express | The mock has no Express now, since it held the drill `crowd` to 4,000 joins a second. They delay and replace the same answers through its `send` |

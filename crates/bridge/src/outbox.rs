@@ -35,7 +35,7 @@ use super::config::OutboxConfig;
 use super::upstream::Sessions;
 use super::webhook::Webhook;
 
-/// A scan pauses for this long at its end, and after every [`ATTEMPTS_MAX`] entries or so.
+/// A scan pauses for this long at its end, and after every [`ATTEMPTS_MAX`] entries or so that have no attempt under way.
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 const LOOK_UP_INTERVAL: Duration = Duration::from_secs(5);
 /// This many first attempts may be under way, and as many repeats. An entry that waits for its next attempt counts as neither.
@@ -164,7 +164,6 @@ impl Outbox {
             }
             let module = self.cells.module(cell, page.summary.module).await.map_err(cause)?;
             ensure!(self.check(&module)?.0.prefix() == prefix, "it has just moved to another generation");
-            read_since_pause += page.entries.len();
             for (key, value) in page.entries {
                 // A slice of the page would keep all of it in memory.
                 let key = Bytes::copy_from_slice(&key);
@@ -181,9 +180,10 @@ impl Outbox {
                 let delivery = by_key.entry(key.clone()).or_insert_with(new);
                 delivery.seen_in = *scans;
                 let room = if delivery.is_repeat { &self.room_for_repeats } else { &self.room_for_firsts };
-                if delivery.attempt.as_ref().is_none_or(JoinHandle::is_finished)
-                    && delivery.progress.is_due_by(due_by)
-                {
+                let is_idle = delivery.attempt.as_ref().is_none_or(JoinHandle::is_finished);
+                let is_due = is_idle && delivery.progress.is_due_by(due_by);
+                read_since_pause += usize::from(is_idle && !(is_due && room.available_permits() > 0));
+                if is_due {
                     let Ok(room) = room.clone().try_acquire_owned() else {
                         is_crowded = true;
                         continue;

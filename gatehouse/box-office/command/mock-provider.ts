@@ -1,7 +1,8 @@
 // A provider of payments for rehearsals and tests. It takes any card, moves no money, and forgets everything when it stops.
 
 import { createHash, randomUUID } from "node:crypto";
-import express, { type Express, type RequestHandler } from "express";
+import type { IncomingMessage, RequestListener, ServerResponse } from "node:http";
+import { text } from "node:stream/consumers";
 import type { Payment, Setup } from "./provider.ts";
 
 /** A card that ends so is verified, and its charges are declined. */
@@ -22,7 +23,9 @@ interface Entry {
 }
 
 export class MockProvider {
-  readonly app: Express = express().disable("etag");
+  /** It has no framework, since one thread must keep up with all the servers of a drill. */
+  readonly app: RequestListener = (request, response) =>
+    void this.#answer(request, response).catch(() => this.send(response, 500));
   readonly ledger: Payment[] = [];
   /** Runs once money has moved, before the bridge is told. */
   afterPayment: () => void = () => {};
@@ -35,38 +38,37 @@ export class MockProvider {
   /** By idempotency key. */
   readonly #statuses = new Map<string, number>();
 
-  constructor(authorization: string) {
-    this.app.use((_, response, next) => (response.set("Cache-Control", "no-store"), next()));
-    this.app.get("/card", (_, response) => void response.send(CARD_PAGE));
-    this.app.post("/card", express.urlencoded(), ({ query, body }, response) =>
-      response.redirect(
-        303,
-        `${query.return_url}?setup=${this.verify(String(body.card), String(query.reference))}`,
-      ),
-    );
-    this.app.use((request, response, next) =>
-      request.get("authorization") === authorization ? next() : void response.sendStatus(401),
-    );
-    this.app.get(
-      "/setups/:id",
-      ({ params }, response) =>
-        void response.status(this.#setups.has(params.id) ? 200 : 404).json(this.#setups.get(params.id)),
-    );
-    this.app.get(
-      "/ledger/:event",
-      ({ params }, response) =>
-        void response.json(this.ledger.filter((it) => it.reference.startsWith(`${params.event}/`))),
-    );
-    this.app.post(
-      "/charges",
-      express.json(),
-      this.#once("charge", (entry) => this.#charge(entry)),
-    );
-    this.app.post(
-      "/refunds",
-      express.json(),
-      this.#once("refund", (entry) => this.#refund(entry)),
-    );
+  constructor(private readonly authorization: string) {}
+
+  send(response: ServerResponse, status: number, json?: object): void {
+    response.writeHead(status, json && { "Content-Type": "application/json" }).end(JSON.stringify(json));
+  }
+
+  async #answer(request: IncomingMessage, response: ServerResponse): Promise<void> {
+    const { pathname, searchParams: query } = new URL(request.url!, "http://provider");
+    const [, name, id] = pathname.split("/");
+    const route = `${request.method} ${name}`;
+    response.setHeader("Cache-Control", "no-store");
+    if (route === "GET card") return void response.setHeader("Content-Type", "text/html").end(CARD_PAGE);
+    if (route === "POST card") {
+      const card = new URLSearchParams(await text(request)).get("card");
+      const setup = this.verify(String(card), String(query.get("reference")));
+      return this.send(response.setHeader("Location", `${query.get("return_url")}?setup=${setup}`), 303);
+    }
+    if (request.headers.authorization !== this.authorization) return this.send(response, 401);
+    if (route === "GET setups")
+      return this.send(response, this.#setups.has(id) ? 200 : 404, this.#setups.get(id));
+    if (route === "GET ledger")
+      return this.send(
+        response,
+        200,
+        this.ledger.filter((it) => it.reference.startsWith(`${id}/`)),
+      );
+    if (route !== "POST charges" && route !== "POST refunds") return this.send(response, 404);
+    const [key, post] = [String(request.headers["idempotency-key"]), JSON.parse(await text(request))];
+    const status =
+      this.intercept?.(post.value) ?? this.#once(name === "charges" ? "charge" : "refund", key, post);
+    this.send(response, status);
   }
 
   /** Returns the setup's id. */
@@ -91,22 +93,15 @@ export class MockProvider {
     return 200;
   }
 
-  #once(kind: Payment["kind"], act: (entry: Entry) => number): RequestHandler {
-    return (request, response) => {
-      const [key, entry] = [request.get("idempotency-key")!, request.body.value as Entry];
-      const status = this.intercept?.(entry);
-      if (status) return void response.status(status).end();
-      if (!this.#statuses.has(key) && this.#statuses.set(key, act(entry)).get(key) === 200) {
-        this.ledger.push({
-          kind,
-          reference: entry.reference,
-          amount: entry.amount,
-          currency: entry.currency,
-          entry: request.body.id,
-        });
-        this.afterPayment();
-      }
-      response.status(this.#statuses.get(key)!).end();
-    };
+  #once(kind: Payment["kind"], key: string, { id, value }: { id: string; value: Entry }): number {
+    if (this.#statuses.has(key)) return this.#statuses.get(key)!;
+    const status = kind === "charge" ? this.#charge(value) : this.#refund(value);
+    this.#statuses.set(key, status);
+    if (status === 200) {
+      const { reference, amount, currency } = value;
+      this.ledger.push({ kind, reference, amount, currency, entry: id });
+      this.afterPayment();
+    }
+    return status;
   }
 }

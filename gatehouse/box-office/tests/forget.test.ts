@@ -130,13 +130,12 @@ test("`forget` claims no erasure in a folder that lacks the key", async () => {
 
 /** The office waits for the provider's word on this card until the function is called, which resolves with the office's answer. */
 async function giveCardSlowly(t: TestContext, buyer: Buyer, card: string) {
-  const { response } = organiser.provider.app;
-  const [{ json }, setup] = [response, organiser.verify(buyer, card)];
+  const [{ provider }, setup] = [organiser, organiser.verify(buyer, card)];
+  const send = provider.send.bind(provider);
   let answer: (() => void) | undefined;
-  t.mock.method(response, "json", function (this: typeof response, body: unknown) {
-    if (!this.req.path.endsWith(setup)) return json.call(this, body);
-    answer = () => void json.call(this, body);
-    return this;
+  t.mock.method(provider, "send", (...args: Parameters<typeof send>) => {
+    if (args[0].req.url!.endsWith(setup)) answer = () => send(...args);
+    else send(...args);
   });
   const enrolled = buyer.enrol(setup, { name: "Late", email: "late@example.org" });
   const release = await until("the office's request", async () => answer);

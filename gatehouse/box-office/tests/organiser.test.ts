@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { copyFileSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import type { ServerResponse } from "node:http";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { generateTypes, interfaceOf, NoOutcome, toHex, type Call } from "@tessellate/client";
@@ -118,15 +119,13 @@ test("the organiser restores an account, erases its details and removes a gate",
 });
 
 test("a charge that went through, but was answered with 400, is asked about again and gives its ticket", async (t) => {
-  const { app, ledger } = organiser.provider;
+  const { ledger } = organiser.provider;
   const before = ledger.length;
   t.mock.method(organiser.provider, "afterPayment", () =>
     t.mock.method(
-      app.response,
-      "status",
-      function (this: object) {
-        return Object.assign(this, { statusCode: 400 });
-      },
+      organiser.provider,
+      "send",
+      (response: ServerResponse) => void response.writeHead(400).end(),
       { times: 1 },
     ),
   );
