@@ -22,7 +22,7 @@ The index is now 4,096 files that are appended to. A backup that is copied over 
 
 ## What it gained
 
-By itself, in the drill `crowd` with 20,000 pages on a shared machine, the bridge's CPU for a join fell from 2,900 to 1,030 µs. **The rate did not rise,** and stayed near 1,300 a second: the bridge's main thread was the limit all along. [The waiting room](waiting-room.md#joins) follows that.
+By itself, in the drill `crowd` with 20,000 pages on a shared machine, the bridge's CPU for a join fell from 2,900 to 1,030 µs. **The rate did not rise,** and stayed near 1,300 a second. [The waiting room](waiting-room.md#joins) has what held it there.
 A key takes 544 bytes in place of 8 KiB, once a pack has eight.
 
 ## What is left

@@ -25,7 +25,7 @@ Further servers need no agreement. Those in the first one's folder find its brid
 
 ## Where the time goes
 
-These are all the runs of [the drill](../docs/drills.md#crowd) at its full size. **None met every limit, and the machine was never quiet.** It has 32 cores. The first three had the quick profile, and the others that of the tests, with the threaded gateway and the new store.
+These are the first five runs of [the drill](../docs/drills.md#crowd) at its full size. **None met every limit, and the machine was never quiet.** It has 32 cores. The first three had the quick profile, and the others that of the tests, with the threaded gateway and the new store.
 
 | | 1, on four cores | 2 | 3 | 4, the present pages | 5, the same |
 |---|---|---|---|---|---|
@@ -44,25 +44,53 @@ With 20,000 pages and the same turns, at a load of 40, the p99s were 3.3 s and 0
 
 No limit, time or workload changed between the runs.
 
-- **In runs 2 and 3, servers could not read for passes,** and 5,442 and 10,450 requests timed out in silence or after `Overloaded`. **The cause is not proven.**
+- **In runs 2 and 3, servers could not read for passes,** and 5,442 and 10,450 requests timed out in silence or after `Overloaded`. [The cause](#why-servers-could-not-read) was none of these three guesses.
   We first blamed the burst of reads, one for each pass and each hedged. A server now has at most eight under way, of seven keys each. Run 3 had that, and was worse, so it was not the cause.
   The second guess is a loop: a page that waited for its pass or payment asked for updates every 200 ms, and all of the drill's gateways and pages share one address's part at the nodes. Quick updates now last 3 s at most, and do not begin while a call waits.
-  Runs 4 and 5 had no such timeout. But they also had another gateway and store, and slower players. Reads of cold rows, on a disk that others kept busy, are a third candidate. If it returns, log the server's `onTrouble`, and the nodes' refusals.
+  Runs 4 and 5 had no such timeout. But they also had another gateway and store, and slower players. Reads of cold rows, on a disk that others kept busy, are a third candidate.
 - A test that waited for a page's sockets to close hung, since Playwright never reports those of a document that has gone.
 - A resting page does not hear of a new opening for up to 75 s. The drill's browsers therefore reload, and the guide tells organisers to announce changes two minutes ahead.
 
-## What stands in the way of 5,000 joins a second
+## Why servers could not read
 
-**That aim is missed.** A join is two calls through one bridge, and makes a sealing key, which is two files and two syncs. One profile of the bridge, at about 800 joins a second on four busy cores, gave 1,280 µs for each:
+The first quiet run, of 5a30bc25, verified the draw in 7.4 s, which confirms that starved players had been the cause there. But 1,625 reads for passes failed, and Pay took 10,053 ms. So the fault needed *quick* players.
 
-| Part | µs | Can it be spread? |
+A gateway let one address have eight fetches under way, which is about 230 a second. The drill's pages and servers all have one address. After the draw 600 pages connect at once, with three uncached reads each, and a read that waits 160 ms is hedged to two more gateways.
+The queue then outlasts a read's 5 s. Within an address it is fair by connection, so a server got one turn in 600. Real servers have their own address, but the buyers of a mobile carrier or a campus do not, so we mended the gateway and left the drill alone.
+
+The eight bounded the surprise of an answer that holds a module. A read of cells' own rows can bring only a quarter as much, so it now counts a quarter. With 4,000 pages and ten players, which sharpens the burst:
+
+| On a shared machine, one run each | Failed reads for passes | Pay, p99 |
 |---|---|---|
-| the keyring and sealing, on about 240 threads | 840, of which syncs 290 | only up to the file system's one journal and the folder's lock |
-| the main thread | 200 | no, so it alone stops near 5,000 a second |
-| the store, and HTTP | 140 and 100 | no |
+| 8 fetches | 317 | 3,889 ms |
+| 32 | 0 | 246 ms |
 
-`serve` took another 990 µs, which more servers now share. The profile also showed that the key was looked up, and its folder synced, for each of a join's two sealed fields. That is now done once.
+One address can still have only about 900 uncached reads a second from each gateway. A burst several times the drill's would bring the stall back, since a gateway is not told of a read that its client has given up.
 
-The next steps, in order: keep sealing keys in one log that is synced for many at once and overwritten for an erasure, with a migration from the files; then make `enrol` and `set_details` one call. `forget` also reads every key's file, which is four million files at the launch's size.
+## Joins
 
-Orders were not shown at 3,000 a second. The bridge posted only 32 charges at once, which a provider that takes half a second would have held to 64 a second. It now posts 512. The mock answers at once, so no run here shows that gain.
+Each row adds to the last. These are the drill's joins alone, through four servers, with 12,000 to 60,000 buyers on a shared machine. The quiet machine gave 1,258 for the first row.
+
+| | A second | CPU for each, µs: bridge, servers |
+|---|---|---|
+| 5a30bc25 | 1,338 | 2,900; 2,070 |
+| [keys in packs](sealing-keys-in-packs.md) | 1,244 | 1,030; 2,150 |
+| servers without Express's router, streams or WebCrypto | 1,352 | 1,180; 1,730 |
+| the bridge's rare steps in boxes, and 64 threads for sealing in place of 512 | 1,253 | 960; 1,330. The bridge's memory fell from 863 to 334 MB |
+| **calls in batches** | 3,995 | 450; 1,020 |
+| a mock provider without Express | 3,995 | 380; 780 |
+
+**Three steps gained nothing in the rate, because we had guessed wrong twice.** The first profile had blamed the keyring. Then `top` seemed to show the bridge's main thread at 100%, but that line was the whole process's.
+The nodes' counters had the answer: 42,886 calls were turned away for 24,006 that were answered. One key's calls to a cell pass through one node, and must arrive in order. When that node's share of a block's gas is spent, one call is `Overloaded`,
+and all that are more than 256 behind it are `NonceEarly`. The pool then sends eight for each that gets through, which we think soon overruns the share again. Only 202 refusals caused the rest.
+
+| Option | Why, or why not |
+|---|---|
+| A window for each key in the pool | It is the general cure, and any bridge with thousands of calls in flight needs it. But a node seals 236 KiB a round, which is 4,000 joins a second at two calls each. Not built |
+| One call for a join | Details would be sealed before the buyer has a number, and so under a key that `forget` cannot find if the join is refused. Not built |
+| **A list of joins in each call** | It halves the bytes, leaves about 100 calls in flight, and spares the bridge and the servers most requests. A server sends a call at once when it is idle, and otherwise every 25 ms |
+
+## Orders
+
+`rates.ts` with 10,000 buyers, from the first order to the last charge's record, on a shared machine: 2,027 a second, and 2,363 once an outbox's scan no longer paused for entries that are under way, and the mock had no Express. The orders themselves were certified at about 4,000 a second.
+`rates.ts` also took a node's `NotAccepted` for success, and then waited ten minutes for charges that never came. It now sends such an order again.
