@@ -122,12 +122,18 @@ impl Dispatcher {
         calls: u16,
     ) {
         let Turns { earned_at, open, .. } = &mut self.turns;
-        let earned_at = &mut earned_at[usize::from(maker.0)];
-        if earned_at.since(now) < TURNS_AHEAD_MAX
+        let (index, price) = (usize::from(maker.0), self.sources.faults as u32 + 1);
+        if earned_at[index].since(now) < TURNS_AHEAD_MAX
             && self.health.trusted(Kind::Call).contains(maker)
             && self.health.is_as_near_as_any(maker)
         {
-            *earned_at = now.max(*earned_at) + lasts * (self.sources.faults as u32 + 1);
+            // The last maker pays only for the time that it has had.
+            if let Some(last) = open.back_mut() {
+                let unused = (last.began + last.lasts).since(now);
+                let earned_at = &mut earned_at[usize::from(last.maker.0)];
+                (*earned_at, last.lasts) = (*earned_at - unused * price, last.lasts - unused);
+            }
+            earned_at[index] = now.max(earned_at[index]) + lasts * price;
             open.drain(..open.len().saturating_sub(OPEN_TURNS_MAX - 1));
             open.push_back(Turn {
                 maker,
@@ -146,7 +152,7 @@ impl Dispatcher {
         let (signed, median) =
             (self.early.signed.max(self.freshest.0), self.paces[Kind::Call as usize].median());
         let is_over =
-            |turn: &mut Turn| turn.height <= signed && now.since(turn.began) >= median + turn.lasts * 5 / 8;
+            |turn: &mut Turn| turn.height <= signed && now.since(turn.began) >= median + turn.lasts * 3 / 4;
         let over = self.turns.open.iter_mut().position(is_over).and_then(|at| self.turns.open.remove(at));
         let Some(Turn { maker, samples, .. }) = over else { return };
         let is_unanswered = |tag| {

@@ -245,7 +245,7 @@ fn a_turns_calls_go_to_the_current_maker_once_its_block_is_signed_without_them()
             pool.hint(3, Hint::Outcomes(header, witness));
         }
         pool.share(if is_signed { 4..13 } else { 4..12 }, header);
-        pool.now = pool.now + ms(290);
+        pool.now = pool.now + ms(300);
         pool.hint(8, Hint::Turn { height: Height(6), lasts_ms: 60, calls: 1000 });
 
         pool.dispatcher.tick(pool.now);
