@@ -34,9 +34,6 @@ struct Uncertified {
 
 impl Dispatcher {
     pub(super) fn add_share(&mut self, now: Time, from: NodeIndex, header: Header, share: Share) {
-        if std::env::var_os("X_NO_SHARES").is_some() {
-            return;
-        }
         let network = self.verifier.network().id;
         if self.early.ignored_until.get(&from).is_none_or(|until| *until <= now)
             && let Some(Uncertified { shares, signers, .. }) = self.uncertified(&header)

@@ -77,7 +77,7 @@ impl Dispatcher {
         if self.sources.are_gateways || !matches!(pending.work, Work::Call { .. }) {
             return None;
         }
-        if self.turns.count_call(now) && std::env::var_os("X_NO_HINTS").is_none() {
+        if self.turns.count_call(now) {
             self.health.usable().iter().for_each(|it| self.outboxes[usize::from(it.0)].push(Request::Hints));
         }
         let is_first = self.turns.expects_hints(now) && self.turns.is_first(now, pending.affinity);
@@ -93,7 +93,6 @@ impl Dispatcher {
     pub(super) fn note_turn(&mut self, now: Time, maker: NodeIndex, lasts: Duration, calls: u16) {
         let earned_at = &mut self.turns.earned_at[usize::from(maker.0)];
         if earned_at.since(now) < TURNS_AHEAD_MAX
-            && std::env::var_os("X_NO_TURNS").is_none()
             && self.health.trusted(Kind::Call).contains(maker)
             && self.health.is_as_near_as_any(maker)
         {
