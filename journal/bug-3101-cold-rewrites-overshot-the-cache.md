@@ -40,10 +40,22 @@ The unsaved nodes were at their limit, and the saved ones took 1.7 times as much
 **Its cost.** Checkpoints are smaller while the disk is behind. Execution waited for 20 parts in place of 17, and with a part every eighth block for 6 in place of none. So a slow disk meets [bug 1901](bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) sooner.
 Nothing changes while the cache is under one and a half budgets.
 
-**What is left.**
+## The rest of it
 
-- The real ageing has not been run again. That this was all of its cause is an inference, from 2.44 here and 2.74 there.
-- Held versions keep their pages after a checkpoint has saved them, as the table's last row shows. The replica drops all but eight while it is short of memory, but the fix does not cover a state that has little unsaved.
-- The cure for both the excess and the holds is to evict a page's buckets one by one, with a range of the page as their place.
+With that fix, a real store of 10 GB still took 1.55 times its budget of 820 MiB while it was aged. On 13 machines, where versions wait for certificates, 256 MiB came to 706. There were two causes.
 
-**Test.** `cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles`.
+- **A saved branch could not be evicted while another version shared one of its children.** A copied path shares a child at every level, so each held version kept the old page and path of every change: the table's last row.
+  That rule dates from the old layout, in which the cleaner could have moved only one of two nodes for a record. Addresses no longer change, so the rule is gone. The shared child simply stays with its other holder.
+- **Half a budget is far too much in a large cache.** It was meant to leave room for reservations, which are at most 128 MiB. Execution is now held at 128 MiB and a sixteenth, if that is less. The unsaved nodes in the write buffer count towards the quarter too, since they pin as much.
+
+| The cache's peak, in budgets | Before | After |
+|---|---|---|
+| The test, with all versions held during each checkpoint | 2.69 | 1.56 |
+| One node that is being aged: 10 GB and 820 MiB before, 12.5 GB and 1 GiB after | 1.55 | 1.09 |
+| The same node's resident memory | 2.56 | 1.75 |
+
+The last two rows are one run each, and also have [the slabs](memory-by-size.md) and the queues for eviction.
+
+**What is left.** A changed row still pins the other buckets of its page, which its checkpoint must write again. A budget under 290 MiB can still be passed by half.
+
+**Tests.** `cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles` and `so_they_are_though_every_version_is_held_during_each_checkpoint`.

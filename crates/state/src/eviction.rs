@@ -5,7 +5,7 @@
 //! used. So rows that are used once push out no others, and no work is spent on unsaved nodes, which cannot go.
 //!
 //! A page is evicted whole. The nodes that a checkpoint has written inside a twig leave memory with its top. A branch is evicted
-//! only when nothing else holds those nodes, and the pages and twigs below them are cold.
+//! only when the pages and twigs below them are cold. Those of them that another version shares stay with that.
 
 mod queues;
 
@@ -187,7 +187,8 @@ impl Arena {
                 None if self.warm_leaf(id).is_some() && self.slots.take_mark(id, newest) => return None,
                 None => [0; 2],
             };
-            (self[id].holders == 1).then(|| below[0] + below[1] + self.memory_bytes(id) as u32)
+            let is_shared = self[id].holders > 1;
+            Some(if is_shared { 0 } else { below[0] + below[1] + self.memory_bytes(id) as u32 })
         };
         let [left, right] = branch.children.map(&mut unused_bytes);
         Some([left?, right?])

@@ -93,9 +93,18 @@ fn spills_keep_a_long_replay_of_small_rows_to_the_budget() {
     assert_holds(&mut open(&disk, BUDGET).0, 299, &model);
 }
 
-/// Bug 3101. The disk is as slow as can be: a part is written only while execution waits for it.
 #[test]
 fn cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles() {
+    rewrite_beside_a_slow_disk(false);
+}
+
+#[test]
+fn so_they_are_though_every_version_is_held_during_each_checkpoint() {
+    rewrite_beside_a_slow_disk(true);
+}
+
+/// Bug 3101. The disk is as slow as can be: a part is written only while execution waits for it.
+fn rewrite_beside_a_slow_disk(holds_versions: bool) {
     const BUDGET: usize = 1 << 20;
     let (disk, mut rng) = (MemoryDisk::new(), Rng::with_seed(1));
     let mut model = rows(35_000, &mut rng);
@@ -111,7 +120,9 @@ fn cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles()
     for height in 2..150 {
         rewrite(&mut state, &mut model, &mut rng, 1_400);
         state.commit(height).unwrap();
-        state.release(height - 1);
+        if !holds_versions || next.is_none() {
+            (1..height).for_each(|old| state.release(old));
+        }
         peak = peak.max(state.cache_bytes());
         if next.is_none() && (state.wants_checkpoint() || state.is_full_of_unsaved()) {
             next = Some(begin_saving(&mut state, height));
@@ -121,6 +132,7 @@ fn cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles()
         }
     }
 
+    println!("the cache reached {} KiB", peak >> 10);
     assert!(peak < BUDGET * 7 / 4, "{} KiB", peak >> 10);
     assert_holds(&mut state, 149, &model);
 }
