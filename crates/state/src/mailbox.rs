@@ -10,8 +10,10 @@ use crate::store::Record;
 use crate::trie::Root;
 use crate::{Error, lock};
 
-/// Records that come while this much is waiting are dropped. It is enough for the rows of a full block.
+/// Records that come while this much is waiting are dropped.
 const LOADED_BYTES_MAX: usize = 32 << 20;
+/// The same for reserved ones. The owner takes none while it waits for a block or its rows, and several blocks' are under way.
+const RESERVED_LOADED_BYTES_MAX: usize = 96 << 20;
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
@@ -46,7 +48,9 @@ impl Mailbox {
         if !loads.is_empty() {
             let bytes = loads.capacity() * size_of::<Loaded>() + leaf_bytes;
             self.post(|mail| {
-                if mail.loaded_bytes < LOADED_BYTES_MAX {
+                let bytes_max =
+                    if mark.is_reservation() { RESERVED_LOADED_BYTES_MAX } else { LOADED_BYTES_MAX };
+                if mail.loaded_bytes < bytes_max {
                     mail.loaded_bytes += bytes;
                     mail.loads.push((loads, mark));
                 }

@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
+use tess_state::Reader;
 
 use crate::model::*;
 
@@ -33,4 +34,29 @@ fn rows_that_are_rewritten_again_and_again_outlast_those_that_are_rewritten_once
     }
 
     assert!(reads < uses / 4, "{reads} reads for {uses} uses");
+}
+
+/// Unsaved rows cannot be evicted, so the cache stays far over its budget whatever happens to the reserved rows.
+#[test]
+fn prefetched_rows_stay_though_something_else_keeps_the_cache_far_over_its_budget() {
+    let (disk, model) = (MemoryDisk::new(), rows(20_000, &mut Rng::with_seed(1)));
+    let mut state = open(&disk, 1 << 30).0;
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(1).unwrap();
+    save(&mut state, 1);
+    let mut state = open(&disk, 1 << 20).0;
+    (0..150).for_each(|row| state.put(&[255, 255, 255, 255, 255, row], &vec![row; 1_000_000]));
+
+    let waited_for = Vec::from_iter((2..8).map(|height| {
+        state.commit(height).unwrap();
+        let keys = model.keys().skip(height as usize * 20).step_by(200);
+        let mut reader = Reader::new(state.at(height));
+        keys.clone().for_each(|key| assert!(reader.get(key).is_some()));
+        let before = state.records_waited_for();
+        keys.for_each(|key| assert!(state.get(key).is_some()));
+        state.records_waited_for() - before
+    }));
+
+    assert!(state.cache_bytes() > 140 << 20);
+    assert_eq!(waited_for[2..], [0; 4]);
 }
