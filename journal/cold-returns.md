@@ -1,0 +1,69 @@
+# Coming back on cold state
+
+## The question
+
+A node that was restarted, paused or wiped must overtake a subnet that takes 7,500 calls a second, on a state of twelve times its memory. What holds it back? One disk gives about 60,000 reads a second,
+which four nodes fill, so part of this needs a machine for each node: does the aged sale hold there, calm, with a restart, with `chaos`, with a wipe on 300 Mbit/s, and at the world's distances?
+
+## The limits
+
+- **A replay** needs about 2.3 reads a call. With warm twigs and no checkpoint in its way, the state's thread ran a message in 10 µs, or about 60,000 calls a second. A disk with 60,000 reads allows 26,000.
+- **A wipe** has 1.6 times a bare copy, of which the download takes 1.07. The blocks of that time must be replayed in the rest, which takes 3 times the sale's rate, or 23,000 calls a second.
+
+## What we found, in order
+
+1. **A block waited for 1,500 to 1,900 records a second, a third of its time.** It began before its dry runs had ended, and read the same rows one by one. It now waits for them.
+   Dry runs also stopped at a call's answer, so each gift's third cell was cold. They now follow answers. With both, a lone node waited for 210 to 230 records a second, most of them the oldest rows of `gas.disk`'s list.
+2. **Dry runs went down the trie for every row, in each of a handler's three runs.** That was 11 of their 70 µs. They now keep what they have found, and a warm row needs no view. They took 69 to 76 µs a call before, and 58 to 70 after, with the answers' handlers added.
+3. **A download was the slowest way back.** After 8 s away, a node began one in six runs of six, and took 15 to 21 s to reach its height by either way. Fetching what has changed reads each changed page at the source, and opens it again at the node, on the thread that the replay needs.
+   After 16 s away, with the files in the page cache, a download and then a replay took 8.2 s, and the replay alone 6.5.
+4. **A node that had been paused always fetched,** since its own pause counted as a wait for blocks. A test of the new rule showed that.
+5. **An excess of memory voided all prefetching.** A replay holds several versions, and no branch was evicted while another shared its children ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)).
+   At 128 MiB over, every reservation was void, though they were not the cause. Blocks then waited for 4,000 to 21,000 records a second, and the node fell further behind. Reservations are now void only for an excess that they may be causing.
+6. **Prefetched records were lost on their way to the cache.** A sweep between two reads' records could free the cold node below which the second belonged. And the mailbox held 32 MiB, which two large blocks fill. A test shows the first. The second we found by reading.
+
+## When to fetch
+
+| Option | Verdict |
+|---|---|
+| Fetch if a replay would not overtake within 5 s, by the last blocks' times | The first blocks after a start are slow, so it always fetched. Tried |
+| The same after a trial of 2 s, if the state outgrows memory | It still fetched in three runs of three. Tried |
+| On such a state, never within 20 s of the subnet | A full subnet whose blocks only compute needs the download, and it is cheap there: `a_wiped_node_of_a_busy_subnet_with_320_mb…` failed |
+| **The same, only if blocks read a record for each 80,000 gas. Further back, fetch if 10 s of replay stay under 1.5 times the subnet's speed** | Chosen, as rule `snapshot.cold`. The replay then pauses for half of the gap, since a race slowed both |
+| Send changed rows in place of pages | The node would still read and hash each page, which is most of a replay's cost. Not built |
+
+So the protocol of snapshots is unchanged. Blocks that only read cold rows are replayed too, though a download would be quicker for them.
+
+## Figures
+
+**Four nodes on one quiet machine and one disk.** 1.6 GB, cold but not aged, 128 MiB, and one node down from 14 s to 22 s of 36. 5a30bc25 and a build with findings 1 and 2 and the second option above ran in turn.
+The host withheld 40 and 52 s of CPU from the runs that are marked.
+
+| | 5a30bc25 | That build |
+|---|---|---|
+| The node served after, s | 23.6; 27.8*; 24.8 | 29.3*; 25.7; 29.1 |
+| Holds' worst p99, ms | 580; 5,825*; 1,093 | 2,139*; 1,591; 1,271 |
+| The state's thread before the fault, µs a call | 48 to 57 | 37 to 49 |
+
+That build was **no better at coming back, and its holds were worse** in the runs that the host left alone. Both fetched a snapshot. Findings 3 to 6 came from this and the next table.
+
+**A machine for each node,** with the same build, aged stores, 4 cores a node (8 in the first row) and a tenth of the CPU stolen on average. Once each. Every sale missed.
+
+| Sale | Holds' worst p99, ms | What happened |
+|---|---|---|
+| 4 nodes, 1.6 GB, a wipe on 300 Mbit/s | 2,272 | **The download took 52 s, at 300 Mbit/s throughout;** a bare copy takes 49. A second one and finding 5 then held the replay to the sale's own speed, so it never served |
+| 4 nodes, 1.6 GB, 300 s | 74,000 unanswered | The restarted node served after 2.5 s. A slow machine had fallen into finding 5 while the stores were aged, and fetched throughout |
+| 13 nodes, 3.1 GB | 19,053 | The same on two machines, and all were far over their budgets. A node took up to 2.4 GB beyond its cache |
+| The same with `chaos` | no certificate for 97 s, which the checker reports under P7 | A slow machine was still 600 blocks behind in the ageing when the sale began, so five nodes were faulty |
+| 13 nodes, 1.6 GB, 300 Mbit/s, the world's sites above TCP | 1,760 to 2,693 by site (1,250) | All were answered. It was 24 s with the old layout |
+
+**One node, with findings 1 to 5,** 1.6 GB and not aged, on four cores of a busy machine, once: holds took 245 ms in the worst window of 60 s. 5a30bc25 had taken 581 there, in a run of 100 s.
+
+## What stands in the way
+
+- **The small world has no cache.** Of 128 MiB the index takes 74 or more, and unsaved nodes with what they pin take the rest. So a call reads 1.0 live row, 0.4 account, 0.3 to 0.45 nonce, and 0.7 rows that are hot.
+  Sparing the main queue while the write buffer explained the excess changed nothing (16,400 reads a second with and without), and broke bug 713's bound. It was removed.
+- **A block of 375 calls runs on one thread,** since it has too little gas for two groups. Taking records in, hashing and evicting are on that thread too.
+- **Calls that read many rows each are not prefetched,** since a dry run has 200,000 gas. Those that age a store waited for 30,000 to 55,000 records a second, and left slow machines behind.
+- **A sale on separate machines does not wait until every node is current.** It should, before it opens.
+- `far-behind` takes 20 minutes of a quiet machine, and was not run.
