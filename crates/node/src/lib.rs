@@ -25,6 +25,7 @@ mod process;
 mod releases;
 mod set_aside;
 mod shell;
+mod spare_cpu;
 mod time_slice;
 mod timeline;
 mod workers;

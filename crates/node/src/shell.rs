@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use tess_protocol::api::Status;
 use tess_protocol::{NodeId, Time};
-use tess_replica::{Core, Effect, Input, POLL_DELAY_MAX};
+use tess_replica::{Core, CpuTime, Effect, Input, POLL_DELAY_MAX};
 use tokio::sync::oneshot;
 
 use crate::api::{ApiLink, ForClients};
@@ -20,6 +20,7 @@ use crate::cpu_time::CpuTimer;
 use crate::export::Export;
 use crate::link::Links;
 use crate::mailbox::{Mail, Mailbox, ShellHandle};
+use crate::spare_cpu::SpareCpu;
 use crate::workers::Workers;
 
 /// Bounds how long a jump of the wall clock goes unnoticed.
@@ -100,9 +101,9 @@ impl ScheduledCore {
         self.poll_at.since(clock::now())
     }
 
-    fn poll(&mut self, cpu_timer: &mut CpuTimer) -> Vec<Effect> {
+    fn poll(&mut self, cpu_time: Option<CpuTime>) -> Vec<Effect> {
         self.polls += 1;
-        if let Some(time) = cpu_timer.take() {
+        if let Some(time) = cpu_time {
             self.core.handle(clock::now(), Input::CpuTime(time));
         }
         let (wall, now) = (clock::wall(), clock::now());
@@ -129,7 +130,7 @@ impl Shell {
     /// Runs until it is told to stop, or the replica cannot go on.
     fn run(mut self, mut mailbox: Mailbox) -> Result<Ended> {
         crate::time_slice::shorten();
-        let (mut cpu_timer, mut mail) = (CpuTimer::new(), Vec::new());
+        let (mut cpu_timer, mut spare_cpu, mut mail) = (CpuTimer::new(), SpareCpu::new(), Vec::new());
         let mut wake_at = Instant::now();
         let ended = 'life: loop {
             if let Some(tick) = self.core.take_tick() {
@@ -153,7 +154,7 @@ impl Shell {
                 self.api.take_inputs().into_iter().for_each(|input| self.core.feed(input));
             }
             if self.core.time_to_poll().is_zero() {
-                let effects = self.core.poll(&mut cpu_timer);
+                let effects = self.core.poll(cpu_timer.take().map(|time| spare_cpu.discount(time)));
                 self.workers.set_yielding(self.core.core.is_yielding());
                 if let Some(ended) = self.carry_out(effects)? {
                     break ended;

@@ -129,8 +129,8 @@ pub enum Response {
 /// What saves a busy client a trip. It may ignore any of these, and is then answered as if it had not asked for them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Hint {
-    /// Rule `hints.turn`. This replica expects to make the next block that a call can reach, and invites so many for so long.
-    Turn { lasts_ms: u8, calls: u16 },
+    /// Rule `hints.turn`. This replica expects to make the block at `height`, and invites so many calls for so long.
+    Turn { height: Height, lasts_ms: u8, calls: u16 },
     /// Rule `hints.shares`. This replica's share of the header's certificate.
     Share(Header, Share),
     /// Rule `hints.shares`. The witness of a [`Response::Outcomes`] whose header has no certificate yet.

@@ -22,6 +22,8 @@ const FORGER_IGNORED_FOR: Duration = Duration::from_secs(30);
 pub(super) struct EarlyOutcomes {
     heights: BTreeMap<Height, Uncertified>,
     ignored_until: BTreeMap<NodeIndex, Time>,
+    /// The newest height for which a quorum has sent shares, good or bad. So f + 1 honest replicas have executed it.
+    pub(super) signed: Height,
 }
 
 /// Each replica's first share and first witness of one height.
@@ -34,13 +36,16 @@ struct Uncertified {
 
 impl Dispatcher {
     pub(super) fn add_share(&mut self, now: Time, from: NodeIndex, header: Header, share: Share) {
-        let network = self.verifier.network().id;
+        let (network, quorum) = (self.verifier.network().id, self.sources.count - self.sources.faults);
         if self.early.ignored_until.get(&from).is_none_or(|until| *until <= now)
             && let Some(Uncertified { shares, signers, .. }) = self.uncertified(&header)
             && signers.insert(from)
         {
             let shares = shares.entry(header).or_insert_with(|| Shares::new(&header.message(network)));
             shares.add(from.0.into(), share);
+            if signers.len() >= quorum {
+                self.early.signed = self.early.signed.max(header.height);
+            }
         }
     }
 
@@ -62,7 +67,7 @@ impl Dispatcher {
 
     /// Takes out the witnesses of `header`, each with its sender, if it can now be certified.
     pub(super) fn take_certified(&mut self, now: Time, header: Header) -> Vec<(NodeIndex, Proof)> {
-        let EarlyOutcomes { heights, ignored_until } = &mut self.early;
+        let EarlyOutcomes { heights, ignored_until, .. } = &mut self.early;
         let Some(Uncertified { shares, witnesses, .. }) = heights.get_mut(&header.height) else {
             return Vec::new();
         };

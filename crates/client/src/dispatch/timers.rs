@@ -63,6 +63,7 @@ impl Dispatcher {
         self.hedge_all_at(now, far, |work| {
             matches!(work, Work::Call { accepted: None, .. } | Work::Read { at: ReadAt::Newest { .. }, .. })
         });
+        self.hedge_failed_turns(now);
         self.fill_lost_nonces(now);
         self.send_backlogs(now);
         self.send_retries(now);
@@ -70,7 +71,7 @@ impl Dispatcher {
     }
 
     /// Sends one more copy of each such request that waits for these replicas alone.
-    fn hedge_all_at(&mut self, now: Time, replicas: NodeSet, is_meant: impl Fn(&Work) -> bool) {
+    pub(super) fn hedge_all_at(&mut self, now: Time, replicas: NodeSet, is_meant: impl Fn(&Work) -> bool) {
         if replicas.is_empty() {
             return;
         }
@@ -88,7 +89,10 @@ impl Dispatcher {
             if self.retries.try_spend(&self.pending[&tag].work)
                 && let Some(pending) = self.pending.remove(&tag)
             {
-                self.send_to_next(now, tag, pending, 1);
+                match self.take_invitation(now, tag, &pending) {
+                    Some(maker) => self.send(now, tag, pending, NodeSet::only(maker)),
+                    None => self.send_to_next(now, tag, pending, 1),
+                }
             }
         }
     }

@@ -3,11 +3,13 @@
 //! Each replica speaks only for itself, and only a trusted one is heeded. A call that comes too late for the block goes into
 //! that replica's next batch, like any other. See journal/hints.md.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tess_protocol::api::{HINTS_LAST, Request};
-use tess_protocol::{NodeIndex, Time};
+use smallvec::SmallVec;
+use tess_protocol::api::{HINTS_LAST, Request, Tag};
+use tess_protocol::{Height, NodeIndex, NodeSet, Time};
 
 use super::Dispatcher;
 use super::health::Kind;
@@ -20,6 +22,9 @@ const BUSY_WITHIN: Duration = Duration::from_secs(1);
 const TURNS_AHEAD_MAX: Duration = Duration::from_secs(2);
 /// A user's call that follows another to the same cell within this time goes the usual way, so that it cannot overtake.
 const FOLLOWS_WITHIN: Duration = Duration::from_millis(100);
+const SAMPLES_MAX: usize = 8;
+/// Under five wait for their blocks while all is well.
+const OPEN_TURNS_MAX: usize = 16;
 
 /// Whether the pool wants hints, and whose turn it is.
 pub(super) struct Turns {
@@ -27,18 +32,29 @@ pub(super) struct Turns {
     counted: (u32, Time),
     /// When hints were last asked for, if they have been.
     asked_at: Option<Time>,
-    /// The replica that invited calls last, until when, and how many more.
-    current: (NodeIndex, Time, u16),
+    /// The invitations whose blocks have yet to be looked for, the current one last.
+    open: VecDeque<Turn>,
     /// For each replica, when its turns so far will have been earned.
     earned_at: Vec<Time>,
     /// The affinities of the calls in the last span of [`FOLLOWS_WITHIN`] and in this one, and when this one ends.
     recent: ([FxHashSet<u64>; 2], Time),
 }
 
+/// An invitation that has been heeded.
+struct Turn {
+    maker: NodeIndex,
+    height: Height,
+    began: Time,
+    lasts: Duration,
+    calls_left: u16,
+    /// The first calls that went to it. If any has an outcome, the maker has done its part.
+    samples: SmallVec<[Tag; SAMPLES_MAX]>,
+}
+
 impl Turns {
     pub(super) fn new(sources: usize) -> Self {
-        let (counted, asked_at, current, recent) = Default::default();
-        Self { counted, asked_at, current, earned_at: vec![Time::default(); sources], recent }
+        let (counted, asked_at, open, recent) = Default::default();
+        Self { counted, asked_at, open, earned_at: vec![Time::default(); sources], recent }
     }
 
     pub(super) fn expects_hints(&self, now: Time) -> bool {
@@ -73,7 +89,7 @@ impl Turns {
 
 impl Dispatcher {
     /// To be called for each request's first copy. Returns the replica to send it to, if it is a call that one has invited.
-    pub(super) fn coming_maker(&mut self, now: Time, pending: &Pending) -> Option<NodeIndex> {
+    pub(super) fn coming_maker(&mut self, now: Time, tag: Tag, pending: &Pending) -> Option<NodeIndex> {
         if self.sources.are_gateways || !matches!(pending.work, Work::Call { .. }) {
             return None;
         }
@@ -81,23 +97,74 @@ impl Dispatcher {
             self.health.usable().iter().for_each(|it| self.outboxes[usize::from(it.0)].push(Request::Hints));
         }
         let is_first = self.turns.expects_hints(now) && self.turns.is_first(now, pending.affinity);
-        let (maker, until, calls) = &mut self.turns.current;
-        if !is_first || now >= *until || !self.health.trusted(Kind::Call).contains(*maker) {
+        is_first.then(|| self.take_invitation(now, tag, pending))?
+    }
+
+    /// Counts a call against the current invitation, if there is one and it can be sent there.
+    pub(super) fn take_invitation(&mut self, now: Time, tag: Tag, pending: &Pending) -> Option<NodeIndex> {
+        let Work::Call { .. } = pending.work else { return None };
+        let turn = self.turns.open.back_mut().filter(|turn| now < turn.began + turn.lasts)?;
+        if !self.health.trusted(Kind::Call).minus(pending.tried).contains(turn.maker) {
             return None;
         }
-        *calls = calls.checked_sub(1)?;
-        Some(*maker)
+        turn.calls_left = turn.calls_left.checked_sub(1)?;
+        turn.samples.extend((turn.samples.len() < SAMPLES_MAX).then_some(tag));
+        Some(turn.maker)
     }
 
     /// The answer comes back from the maker too, so one that is further away than another replica would save nothing.
-    pub(super) fn note_turn(&mut self, now: Time, maker: NodeIndex, lasts: Duration, calls: u16) {
-        let earned_at = &mut self.turns.earned_at[usize::from(maker.0)];
-        if earned_at.since(now) < TURNS_AHEAD_MAX
+    pub(super) fn note_turn(
+        &mut self,
+        now: Time,
+        maker: NodeIndex,
+        height: Height,
+        lasts: Duration,
+        calls: u16,
+    ) {
+        let Turns { earned_at, open, .. } = &mut self.turns;
+        let (index, price) = (usize::from(maker.0), self.sources.faults as u32 + 1);
+        if earned_at[index].since(now) < TURNS_AHEAD_MAX
             && self.health.trusted(Kind::Call).contains(maker)
             && self.health.is_as_near_as_any(maker)
         {
-            *earned_at = now.max(*earned_at) + lasts * (self.sources.faults as u32 + 1);
-            self.turns.current = (maker, now + lasts, calls);
+            // The last maker pays only for the time that it has had.
+            if let Some(last) = open.back_mut() {
+                let unused = (last.began + last.lasts).since(now);
+                let earned_at = &mut earned_at[usize::from(last.maker.0)];
+                (*earned_at, last.lasts) = (*earned_at - unused * price, last.lasts - unused);
+            }
+            earned_at[index] = now.max(earned_at[index]) + lasts * price;
+            open.drain(..open.len().saturating_sub(OPEN_TURNS_MAX - 1));
+            open.push_back(Turn {
+                maker,
+                height,
+                began: now,
+                lasts,
+                calls_left: calls,
+                samples: SmallVec::new(),
+            });
+        }
+    }
+
+    /// A maker holds a whole round's calls, so the pool does not wait until each is overdue. It doubts the maker and sends them
+    /// elsewhere if none has an outcome when a quorum has signed that height, and the first has waited longer than a turn's first does.
+    pub(super) fn hedge_failed_turns(&mut self, now: Time) {
+        let (signed, median) =
+            (self.early.signed.max(self.freshest.0), self.paces[Kind::Call as usize].median());
+        let is_over =
+            |turn: &mut Turn| turn.height <= signed && now.since(turn.began) >= median + turn.lasts * 3 / 4;
+        let over = self.turns.open.iter_mut().position(is_over).and_then(|at| self.turns.open.remove(at));
+        let Some(Turn { maker, samples, .. }) = over else { return };
+        let is_unanswered = |tag| {
+            self.pending.get(tag).is_some_and(|it| {
+                it.waiting_on.contains(maker) && matches!(it.work, Work::Call { accepted: None, .. })
+            })
+        };
+        if samples.len() == SAMPLES_MAX && samples.iter().all(is_unanswered) {
+            self.health.doubt(Kind::Call, maker);
+            self.hedge_all_at(now, NodeSet::only(maker), |work| {
+                matches!(work, Work::Call { accepted: None, .. })
+            });
         }
     }
 }

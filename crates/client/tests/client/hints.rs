@@ -105,7 +105,7 @@ fn a_pool_with_few_calls_asks_for_no_hints_and_heeds_none() {
         pool.call();
     }
 
-    pool.hint(3, Hint::Turn { lasts_ms: 60, calls: 1000 });
+    pool.hint(3, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
 
     assert_eq!(pool.hint_requests, 0);
     assert!(pool.calls_to(3) < 13);
@@ -115,9 +115,9 @@ fn a_pool_with_few_calls_asks_for_no_hints_and_heeds_none() {
 fn calls_go_to_the_last_replica_that_invited_them_until_its_time_is_up() {
     let mut pool = Pool::busy();
 
-    pool.hint(3, Hint::Turn { lasts_ms: 60, calls: 1000 });
+    pool.hint(3, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
     assert_eq!(pool.calls_to(3), 26);
-    pool.hint(8, Hint::Turn { lasts_ms: 60, calls: 1000 });
+    pool.hint(8, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
     assert_eq!(pool.calls_to(8), 26);
     pool.now = pool.now + ms(60);
     assert!(pool.calls_to(8) < 13);
@@ -127,7 +127,7 @@ fn calls_go_to_the_last_replica_that_invited_them_until_its_time_is_up() {
 fn a_replica_gets_no_more_calls_than_it_has_invited() {
     let mut pool = Pool::busy();
 
-    pool.hint(3, Hint::Turn { lasts_ms: 60, calls: 26 });
+    pool.hint(3, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 26 });
 
     assert_eq!(pool.calls_to(3), 26);
     assert!(pool.calls_to(3) < 13);
@@ -139,7 +139,7 @@ fn a_users_run_of_calls_to_one_cell_keeps_to_one_replica_after_the_first() {
     let mut replicas = Vec::new();
     for maker in 0..13 {
         pool.now = pool.now + ms(50);
-        pool.hint(maker, Hint::Turn { lasts_ms: 60, calls: 1000 });
+        pool.hint(maker, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
         replicas.push(pool.call_as(&client).to);
     }
 
@@ -153,7 +153,7 @@ fn a_replica_that_always_invites_gets_a_fifth_of_the_time() {
     let mut lured = 0;
     for _ in 0..10_000 {
         pool.now = pool.now + ms(1);
-        pool.hint(3, Hint::Turn { lasts_ms: u8::MAX, calls: 1000 });
+        pool.hint(3, Hint::Turn { height: Height(2), lasts_ms: u8::MAX, calls: 1000 });
         lured += usize::from(pool.call().to == 3);
     }
 
@@ -214,9 +214,9 @@ fn a_false_witness_is_held_against_its_sender_and_not_against_the_last_signer() 
     pool.share(0..9, header);
 
     assert!(second.receipt.get().is_none());
-    pool.hint(12, Hint::Turn { lasts_ms: 60, calls: 1000 });
+    pool.hint(12, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
     assert_eq!(pool.calls_to(12), 0);
-    pool.hint(8, Hint::Turn { lasts_ms: 60, calls: 1000 });
+    pool.hint(8, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
     assert_eq!(pool.calls_to(8), 26);
 }
 
@@ -232,4 +232,27 @@ fn shares_that_a_handover_has_renewed_need_no_new_keys() {
     pool.share(0..9, header);
 
     assert!(sent.receipt.get().is_some());
+}
+
+#[test]
+fn a_turns_calls_go_to_the_current_maker_once_its_block_is_signed_without_them() {
+    let hedged = |is_signed, is_answered| {
+        let mut pool = Pool::busy();
+        pool.hint(3, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
+        let calls = Vec::from_iter((0..20).map(|_| pool.call().call));
+        let (header, witness) = pool.execute(calls[0]);
+        if is_answered {
+            pool.hint(3, Hint::Outcomes(header, witness));
+        }
+        pool.share(if is_signed { 4..13 } else { 4..12 }, header);
+        pool.now = pool.now + ms(300);
+        pool.hint(8, Hint::Turn { height: Height(6), lasts_ms: 60, calls: 1000 });
+
+        pool.dispatcher.tick(pool.now);
+
+        let to_maker = pool.dispatcher.outboxes().filter(|(to, _)| to.0 == 8).flat_map(|(_, it)| it.iter());
+        to_maker.filter(|request| request.call().is_some_and(|call| calls.contains(&call.id()))).count()
+    };
+
+    assert_eq!([hedged(true, false), hedged(false, false), hedged(true, true)], [20, 0, 0]);
 }

@@ -46,8 +46,8 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
-    /// Returns for how long to invite calls now, if at all. There is no `forecast` while this node wants none.
-    pub(crate) fn poll(&mut self, now: Time, forecast: Option<Forecast>) -> Option<Duration> {
+    /// Returns for which height and how long to invite calls now, if at all. There is no `forecast` while this node wants none.
+    pub(crate) fn poll(&mut self, now: Time, forecast: Option<Forecast>) -> Option<(Height, Duration)> {
         (self.is_hurried, self.deadline) = (false, None);
         let Forecast { height, due, is_first, period, round_trip } = forecast?;
         if is_first[0] && self.has_invited(height) && now < due + period {
@@ -67,7 +67,7 @@ impl Turns {
             return None;
         }
         (self.invited, self.deadline) = (height.plus(ahead as u64), Some(now + HURRIED_CHECK_INTERVAL));
-        Some(period * 5 / 4)
+        Some((self.invited, period * 5 / 4))
     }
 
     /// Whether calls may have come for this node's block at `height`.

@@ -59,11 +59,11 @@ impl Replica {
             Forecast { height, due, is_first, period: consensus.period(), round_trip }
         });
         self.turns.notarized(now, consensus.notarized(), round_trip, consensus.expected_sync_time());
-        if let Some(lasts) = self.turns.poll(now, forecast) {
+        if let Some((height, lasts)) = self.turns.poll(now, forecast) {
             let lasts_ms = lasts.as_millis().try_into().unwrap_or(u8::MAX);
             // Connections differ in their traffic, so each is offered twice its part.
             let calls = (2 * TURN_CALLS / self.hint_listeners.0.len() as u16).min(TURN_CALLS);
-            self.hint_listeners.tell(&Hint::Turn { lasts_ms, calls }, &mut self.out);
+            self.hint_listeners.tell(&Hint::Turn { height, lasts_ms, calls }, &mut self.out);
             self.metrics.add("tess_invitations_total", 1);
         }
         self.admission.set_hurried(self.turns.is_hurried());
