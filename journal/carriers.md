@@ -47,11 +47,11 @@ We played 40 × 13 again with CPU to spare, at a pace of 1,000 ms and 100 calls 
 | version 16, in turns | about 20 | 91; 89 | 26.2 | 10.6 | 1,506; 2,149 | 4,377; 6,852 |
 | version 17, by carriers | about 39 | 105; 181 | 31.5 | 14.0 | 1,520; 2,290 | 4,038; 5,215 |
 
-So with room, holds are alike and buys a quarter quicker. But a round costs a fifth more, and just where turns filled the machine, that is enough to make holds half as long again. One ms of the difference is the logging for `timeline`, which only the second had.
-Such a load is the carriers' worst case: most nodes have no calls, so their batch of slices is a broadcast of its own, and every wake-up finds cold caches. At a real load that batch leaves with the calls, and [a call costs 10% more among 28 subnets than among 8](seventy-six-subnets.md#a-rehearsal).
+So with room, holds are alike and buys a quarter quicker. But a round costs a fifth more, which we take to be why holds were half as long again where turns had already filled the machine. One ms of the difference is the logging for `timeline`, which only the second had.
+Such a load is the carriers' worst case: most nodes have no calls, so slices are most of the bytes and batches, and every wake-up finds cold caches. At a real load [a call costs 10% more among 28 subnets than among 8](seventy-six-subnets.md#a-rehearsal).
 
 Our first guess, that checks before the vote had shed load, was wrong. What we mended is the rule that brought carriers in whenever the pace was slow, since that added this cost just when CPU was short: 14 × 13 on four full cores had median holds of 10.2 s with it, and 6.9 s on version 16.
-**Past 25 streams the cost stays.** Fewer carriers for a light load would save the broadcasts, but nodes would have to agree on their number. It was not built.
+**Past 25 streams the cost stays.** Fewer carriers for a light load would save batches, but nodes would have to agree on their number. It was not built.
 
 ## Options
 

@@ -58,3 +58,17 @@ so holds elsewhere took 8.5 s, and 8,380 calls were refused as `busy` with no fa
 
 So the causes above are still only our best guesses: too few cores for the waits, and bugs 1921 to 1924 for the memory.
 In the simulator, with three of 32 subnets throttled and then cut off, the longest hold that did not need them took 250 ms, and the longest buy or gift 810. The test in `slow_subnets.rs` has seven subnets.
+
+### With priority on a shared machine
+
+Each scenario then ran once, ahead of that machine's other work, and each **missed**. Neither broke a promise or left an event unanswered.
+
+| | Holds and buys that need no slow subnet (1,000; 2,000) | Memory of the node that grew most (10%) |
+|---|---|---|
+| `three-of-32` | 346; 684 | **14.2%**, from 181 to 206 MB. It met its other limits |
+| `one-of-four` | **2,630; 3,257** | **16.2%**, from 466 to 542 MB |
+
+`one-of-four`'s waits are those of one stall of 2.5 s, at second 132. All four subnets stopped together, even the one that was cut off, so it was the machine's: its disk also served a soak of 12 GB. That stall lies in the quarter whose memory is judged.
+
+The drill now shows that node's cache and batches. They were 198 and 4 MB, and became 208 and 4. **So the state explains only 10 of the 76 MB.** In a small sale without any fault, a node's memory beyond its cache rose from 69 to 100 MB in 140 s, mostly in steps at its checkpoints, and did not fall again.
+So we suspect the allocator's huge pages after a checkpoint, and nothing that an outage piles up. The next step is the same trace without its faults, on a quiet machine, and the allocator's own count of live bytes.
