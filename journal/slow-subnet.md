@@ -70,5 +70,6 @@ Each scenario then ran once, ahead of that machine's other work, and each **miss
 
 `one-of-four`'s waits are those of one stall of 2.5 s, at second 132. All four subnets stopped together, even the one that was cut off, so it was the machine's: its disk also served a soak of 12 GB. That stall lies in the quarter whose memory is judged.
 
-The drill now shows that node's cache and batches. They were 198 and 4 MB, and became 208 and 4. **So the state explains only 10 of the 76 MB.** In a small sale without any fault, a node's memory beyond its cache rose from 69 to 100 MB in 140 s, mostly in steps at its checkpoints, and did not fall again.
-So we suspect the allocator's huge pages after a checkpoint, and nothing that an outage piles up. The next step is the same trace without its faults, on a quiet machine, and the allocator's own count of live bytes.
+The drill now shows that node's cache and batches. They were 198 and 4 MB, and became 208 and 4. **So the state explains only 10 of the 76 MB.**
+We guessed at the allocator's huge pages, and played one subnet of four at 3,600 calls a second without faults, with and without them. They cost a steady 60 MB, and cause no growth. Either way the rest of a node's memory rose by 55 MB until second 90, as outcomes' lifetime filled, and then stayed within 20 MB.
+So a calm sale explains about 5% between the drill's quarters, and the worst of 52 nodes some more. **The rest is unexplained.** The next step is the drill's own trace with and without its faults, on a quiet machine.
