@@ -55,7 +55,10 @@ impl ServerCertificate {
 
     /// The acceptor offers HTTP/2 and HTTP/1.1.
     pub fn acceptor(self: Arc<Self>) -> Result<TlsAcceptor, TlsError> {
-        let mut config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        // The library takes some 60 ms to seed its generator, which the first clients of a sale should not wait for.
+        provider.secure_random.fill(&mut [0]).map_err(rustls::Error::from)?;
+        let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(self);
