@@ -127,8 +127,4 @@ Behind real nginx and HAProxy, 1,000 of 1,000 pages were served with the list, a
 
 ## Next
 
-1. Run `gateway-costs`, `rush`, `storms`, `hostile`, `browsers` and `watchers` on a quiet machine, and nginx beside a connection's cost. Then an eighth of the launch on a few machines.
-2. On separate machines each driver still runs the gateways of its own buyers. The line Buyers needs gateway machines that all of them know, and a quarter of those slowed.
-3. Answer a cached read on its connection's thread. That saves one of the two visits, but needs a cache and budgets that threads share.
-4. Check several subnets' certificates in one pairing, and gather signatures for a whole period.
-5. The node has no `http_proxies`, and no admission before `accept`.
+[Worker processes](gateway-workers.md) took this further, and that page has the next steps.

@@ -34,6 +34,33 @@ The first table is `onsale --buyers --scale 0.0625 --subnets 8 --nodes 1 --cell-
 **The table of files.** In both of those runs the first seconds' looks took over 300 ms, with cores to spare. The kernel doubles a process's table of files as it fills, and in a process with threads each doubling waits for an RCU grace period. A loop of `fcntl` measured 17 to 36 ms
 for each, from 256 files up. A cold sale passes through several in its first second, in the gateways and in the driver's players. Both now grow the table at their start.
 
+**The first handshake.** aws-lc seeds its generator at its first use. A worker's first handshake took 75 and 89 ms, and its next three 6 to 14. Workers are filled in turn, so each held up its first dials in the first second of a sale. Gateways and players now seed it at their start, and the first handshake took 9 and 5 ms.
+
+**One replica for a burst's reads.** A gateway spread its fetches over f + 1 replicas one by one, so few shared a frame. With one subnet of 13 and 2,700 events a second, it sent 746 frames a second and received 519. It now sends 634 and receives 255. The CPU that this saves was within the noise.
+
+**One worker for each core takes newcomers.** Otherwise a gateway with ten workers on one core would admit 640 handshakes at once. This was reasoned, and not measured by itself.
+
+### Tried or reasoned, and not kept
+
+| Idea | Result |
+|---|---|
+| Turn quick acknowledgements off on the listener, as HAProxy does | Measured: a visit's 11 packets become 10, and only behind the PROXY protocol |
+| Check several subnets' certificates in one pairing | Reasoned. About two come in a burst, and they would share only the final exponentiation. That is a quarter of 7 µs an event, for a wait of another burst |
+| Pass proofs on first, and check them in batches later | Reasoned. One lying replica would make buyers leave an honest gateway |
+| Answer cached reads on the connection's thread | Reasoned. The main thread is 9 µs of a read's 58, and a cache for each worker would hit less often |
+| Read the thread's CPU clock once a round, and not twice a turn | The profile of a full gateway gives it 2.5% of the workers' time. The fair queue has another 5 to 8% there |
+
+### Beside nginx
+
+Debian's nginx 1.22 on OpenSSL 3.0, and a gateway with one thread, each had one core of a busy machine at the same time. Each got 3,000 TLS connections with X25519 and P-256, and then ten cached `GET`s on each.
+
+| µs, three runs | A connection | A cached read over HTTP |
+|---|---|---|
+| gateway | 535, 453, 447 | 41, 36, 41 |
+| nginx | 2,889, 2,666, 3,013 | 28, 34, 37 |
+
+That nginx is unusually slow at handshakes, and we did not find out why. An earlier comparison, with nginx 1.31, gave 922 against our 459.
+
 ## A question for separate machines
 
 Does the line Buyers hold as it is stated: gateways on machines of their own, which every buyer knows, calm and with `chaos` while a quarter of them run at a quarter of their speed?
@@ -48,3 +75,17 @@ A driver has one address, so it names each buyer in a header of the PROXY protoc
 
 - **The gateways' machines were too small.** The VMs' traffic goes through tunnels, which took 1.3 of the 4 cores, and their hosts withheld another 0.5. A handshake cost the workers about 500 µs there, against 230 on loopback. So they were full for the first 15 s. Buyers dialled again, and one gateway counted 42,138 abandoned dials.
 - **The drivers ran out of quick ports.** From the eighth second their system time rose from 1.7 cores to 7. Linux searches the even ports first, so `connect` slows down badly once one address has some 14,000 connections to one server, and each driver had 15,600. Our own comment in `delay.rs` said so. Two drivers never recovered.
+
+### The second eighth was sound, and missed
+
+It had gateway hosts of 8 cores, and five drivers with a wider range of ports. No player was short, everything was answered, and the record passed. Buyers dialled 1.18 times each. The gateways used 4.3 cores, or **5.35 yardsticks an event.**
+
+| | look | hold | buy |
+|---|---|---|---|
+| worst window, which is the first | **445** | **749** | 711 |
+| the first row | 250 | 500 | 1,000 |
+
+From the 14th second on, every second's holds had a p99 under 500. Before that most holds are a buyer's first, and pay about 135 ms of handshakes on top of a typical 250 to 300. In those seconds two of the four gateway hosts lost 1.3 to 3.8 cores to their own hosts,
+and so did two or three of the four nodes' hosts. We ran a profiler on the worst one, which will have added to that. The tunnels took another 1.3 cores of each gateway host, which are not counted above.
+
+The run with slow gateways never began. Its machines joined the first driver's port while that was still gathering the first sale's records, and were dropped. Each plan of a series needs a `--port` of its own.
