@@ -13,6 +13,6 @@ through the streams, as `tess passes` does.
 
 **Cost.** While a subnet lacks the tenant, `tess family` needs the streams, so after a restore it follows `tess realign`.
 
-**What is left.** The second look follows the stream of the tenant's first subnet. A copy that is on its way from another subnet can still arrive after it. `tess delete --family` takes no second look.
+**What is left.** The second look follows the stream of the tenant's first subnet. A copy that is on its way from another subnet can still arrive after it. `tess delete --family` now takes the same look, but a program that calls `set_family` itself must do so too.
 
-**The test of what is left.** `a_family_that_is_deleted_during_an_admission_is_not_left_on_the_new_subnet` is expected to fail. It plays the deletion on the executor, block by block. The copy from a third subnet has no test.
+**The test of what is left.** `a_family_that_is_deleted_during_an_admission_is_not_left_on_the_new_subnet` is expected to fail. It plays the deletion without that look on the executor, block by block. The copy from a third subnet has no test.

@@ -42,5 +42,19 @@ The requests wait in the line that already keeps a cell's messages in order. Eac
 
 **Cost.** A network of one subnet must now run `tess realign` after a restore too. That is the price of "never": that subnet cannot know that it is still the only one. [SECURITY.md](../SECURITY.md#limits) says which ways of going back are not noticed.
 
+An export would carry a home's short copy to a network that suspects nothing, so it refuses while the homes' lists differ.
+
+## Times
+
+Three subnets of four nodes shared four busy cores, in a development build, at a round trip of 30 ms. Each list named another subnet, and the creator was on the first. Medians of 9, in ms; a plain call took 165, or 463 with `tess`.
+
+| Lists | Creating: TypeScript | the bridge | `tess call` | Finding: TypeScript | the bridge, uncached | `tess read` |
+|---|---|---|---|---|---|---|
+| 1 | 292 | 283 | 592 | 37 | 209 | 419 |
+| 2 | 466 | 376 | 879 | 44 | 195 | 392 |
+| 3 | 559 | 517 | 905 | 53 | 196 | 380 |
+
+So a list adds about two blocks to a creation, and nothing to a lookup. `tess family` took 1.3 to 1.4 s. The first list's subnets still handle every request, so a family whose *creations* overload one is relieved only of running `init`.
+
 **Tests.** `placing::` on the executor has a control, in which a subnet that is not told of its restore does create the second cell, and random stories of lists that arrive late, deletions and restores on four subnets.
 `members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_an_upgrade_and_a_move` plays all three cases but the first on real processes, and `changes.test.ts` has the TypeScript client.

@@ -68,6 +68,15 @@ async fn try_once(session: &Session, file: &Path, while_running: bool) -> Result
         subnets.push(contents);
     }
     ensure!(is_settled || while_running, UNSETTLED);
+    // Rule `family.one-home`. A home that lacks a list would create again, on the new network, the members that others have.
+    let mut earlier_lists = BTreeMap::new();
+    for (name, count) in subnets.iter().flat_map(|it| &it.earlier_lists) {
+        ensure!(
+            *earlier_lists.entry(name).or_insert(count) == count,
+            "nothing was written: not every subnet has the latest subnets of family `{name}`. \
+             Run `tess family` again, or after a restore `tess realign`"
+        );
+    }
 
     let index = Index { network: session.pool.network().id, tenant: session.tenant, is_settled, subnets };
     let bytes = writer.into_inner().finish(&index, file)?;

@@ -62,6 +62,9 @@ pub(crate) struct Contents {
     /// Those of the exported chain too. The file has all subnets' after the lineages.
     #[borsh(skip)]
     pub(crate) incarnations: LastIncarnations,
+    /// How many earlier lists each family has that lives here. Only an export that is under way knows.
+    #[borsh(skip)]
+    pub(crate) earlier_lists: BTreeMap<String, usize>,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -102,6 +102,13 @@ impl SubnetReader<'_> {
         parts.extend(others.collect::<Result<Vec<_>, _>>()?);
         // A deleted cell's rows may not all have been freed yet.
         parts.retain(|it| !matches!(it, Part::Timer { number, .. } | Part::FormerMethod { number, .. } if *number != 0 && !entries.contains_key(number)));
+        for part in &parts {
+            if let Part::Family(name, family) = part
+                && family.lives_on(subnet)
+            {
+                contents.earlier_lists.insert(name.clone(), family.earlier.len());
+            }
+        }
         parts.sort_by_key(Part::phase);
         self.add(&mut contents, &parts)?;
         Ok((contents, is_idle))

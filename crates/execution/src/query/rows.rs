@@ -26,6 +26,8 @@ pub struct Rows {
     bytes: usize,
     missed: Vec<Wanted>,
     guesses: usize,
+    /// The indices of the segment and the row that this run has last found.
+    cursor: Option<(usize, usize)>,
     pub(super) has_written: bool,
 }
 
@@ -101,7 +103,7 @@ impl Rows {
 
     pub(super) fn begin_run(&mut self) {
         self.segments.iter_mut().for_each(|segment| segment.used = None);
-        (self.guesses, self.has_written) = (0, false);
+        (self.guesses, self.cursor, self.has_written) = (0, None, false);
     }
 
     pub(super) fn take_missed(&mut self) -> Vec<Wanted> {
@@ -126,9 +128,33 @@ impl Rows {
 
     /// The guess is that the range has no more rows.
     pub(super) fn seek(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(&[u8], &[u8])> {
-        let (segment, row) = self.find(start, end, is_backwards)?;
+        let (segment, row) =
+            self.step(start, end, is_backwards).or_else(|| self.find(start, end, is_backwards))?;
+        self.cursor = Some((segment, row));
         let (key, value) = &self.segments[segment].rows[row];
         Some((key, value))
+    }
+
+    /// The last row found or the one beside it, if that is the range's first. So a walk needs no search.
+    fn step(&mut self, start: &[u8], end: &[u8], is_backwards: bool) -> Option<(usize, usize)> {
+        let (segment, last) = self.cursor?;
+        let Segment { rows, used, .. } = &mut self.segments[segment];
+        let (step, used) = (if is_backwards { -1 } else { 1 }, used.as_mut()?);
+        let key_at = |row: usize| rows.get(row).map(|(key, _)| &key[..]);
+        let is_passed =
+            |row| key_at(row).is_some_and(|key| if is_backwards { key >= end } else { key < start });
+        let row = if is_passed(last) { last.checked_add_signed(step)? } else { last };
+        let key = key_at(row)
+            .filter(|key| (start..end).contains(key) && is_passed(row.wrapping_add_signed(-step)))?;
+        let (low, high, past) = if is_backwards { (key, end, &[][..]) } else { (start, key, &[0][..]) };
+        if low < &used.start[..] {
+            low.clone_into(&mut used.start);
+        }
+        if high.iter().chain(past).gt(&used.end) {
+            high.clone_into(&mut used.end);
+            used.end.extend(past);
+        }
+        Some((segment, row))
     }
 
     /// The indices of the segment and the row that come first in that direction.

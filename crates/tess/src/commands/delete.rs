@@ -86,11 +86,12 @@ async fn delete_family(session: &Session, name: &str) -> Result<Exit> {
         session.tenant
     );
     // A subnet without a copy may have missed the order that sets it, and needs the stamp (rule `orders.dated`).
-    let subnets = copies.into_iter().map(|(subnet, _)| subnet);
+    let subnets = Vec::from_iter(copies.into_iter().map(|(subnet, _)| subnet));
     check_no_members(session, session.tenant, name).await?;
     let set = SetFamily { name: name.into(), family: None };
     let delete = async |subnet| Ok(session.owners_manager(subnet).await?.set_family(&set).await.map(drop)?);
-    let errors = on_each(subnets, delete).await;
+    let mut errors = on_each(subnets.iter().copied(), delete).await;
+    errors.extend(super::family::on_late_subnets(session, &subnets, delete).await);
     if errors.is_empty() {
         session
             .output

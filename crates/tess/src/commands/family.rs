@@ -63,6 +63,21 @@ pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetI
     Ok(try_join_all(session.subnets().await?.into_iter().map(read)).await?.into_iter().flatten().collect())
 }
 
+/// Repeats a change on any subnet that has got the tenant since it was made on those that were `admitted`. An admission that was
+/// under way may have copied the families from before.
+pub(crate) async fn on_late_subnets(
+    session: &Session,
+    admitted: &[SubnetId],
+    change: impl AsyncFn(SubnetId) -> Result<()>,
+) -> Vec<anyhow::Error> {
+    let change_if_admitted = async |subnet| {
+        let manager = session.catch_up_with(subnet, session.tenant, admitted[0]).await?;
+        if manager.tenant().await?.is_some() { change(subnet).await } else { Ok(()) }
+    };
+    let others = Vec::from_iter(session.pool.network().subnet_ids().filter(|it| !admitted.contains(it)));
+    on_each(others, change_if_admitted).await
+}
+
 /// `FAMILY/NAME` stands for a member before any other cell, and strangers may choose members' names.
 async fn check_no_cell_is_hidden(manager: &Manager, family: &str) -> Result<()> {
     for (cell, entry) in manager.cells().await? {
@@ -148,13 +163,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     deploy::releasing(&release, *session.output, begin).await?;
     let mut errors =
         on_each(admitted[1..].iter().copied().filter(|it| !new_homes.contains(it)), set_on).await;
-    // An admission that was under way may have copied the families from before this change.
-    let set_if_admitted = async |subnet| {
-        let manager = session.catch_up_with(subnet, session.tenant, first).await?;
-        if manager.tenant().await?.is_some() { set_on(subnet).await } else { Ok(()) }
-    };
-    let others = Vec::from_iter(session.pool.network().subnet_ids().filter(|it| !admitted.contains(it)));
-    errors.extend(on_each(others, set_if_admitted).await);
+    errors.extend(on_late_subnets(&session, &admitted, set_on).await);
     if !errors.is_empty() {
         session.output.remark("Only some subnets have the change. Run the same command again for the rest.");
         return Ok(session.output.errors(errors));

@@ -306,6 +306,10 @@ async fn commands_see_past_an_old_state_of_the_second_subnet(clocks_ahead: Durat
     reader.see(SECOND, Height(admit(1)["height"].as_u64().unwrap()));
     let copy = site.pool().manager(&reader, SECOND, tess_protocol::TenantId(1)).family("lot").await.unwrap();
     assert!(code == 0 && copy.is_some(), "{said}");
+    let (code, said) = unadmitted.clone().run(&site, "delete --family lot").await;
+    reader.see(SECOND, Height(admit(1)["height"].as_u64().unwrap()));
+    let copy = site.pool().manager(&reader, SECOND, tess_protocol::TenantId(1)).family("lot").await.unwrap();
+    assert!(code == 0 && copy.is_none(), "{said}");
     let (code, said) = unadmitted.clone().run(&site, "deploy probe.wasm --name other").await;
     assert!(code == 1 && said.contains("has a cell named `other` after all"), "{said}");
     let (code, said) = unadmitted.run(&site, "deploy probe.wasm --name counter --all --json").await;

@@ -101,3 +101,18 @@ fn a_query_sees_one_whole_copy_of_a_map_throughout_its_migration_and_an_outbox()
     assert!(blocks > 2);
     assert_eq!([ask(&mut net, "total"), ask(&mut net, "waiting")], [60_000, 1]);
 }
+
+#[test]
+fn a_module_that_is_uploaded_in_parts_answers_calls_and_queries() {
+    let wasm =
+        tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/listings"));
+    // A custom section without a name, of 2^20 bytes.
+    let padded = [&wasm.unwrap()[..], &[0, 0x80, 0x80, 0x40], &vec![0; 1 << 20]].concat();
+    let ((mut net, cell), ann) = (start(&Module::from_wasm(&padded)), User::named("ann"));
+    net.call(&ann, fill::call(cell, &0, &9, &0)).unwrap();
+
+    let ask = || digest::call(cell, &vec![Read::Follow(3, 2)]);
+    let answer = net.query(&ann, ask());
+
+    assert!(matches!(answer, Ok(_) | Err(No::Refused(_))) && answer == net.call(&ann, ask()), "{answer:?}");
+}

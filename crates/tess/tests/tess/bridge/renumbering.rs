@@ -195,6 +195,7 @@ async fn members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_
     eventually("the request waits", waits).await;
     site.expect("realign 0", 3, "until this has succeeded with every peer");
     site.expect("govern submit order.json", 0, "Subnet 0 has taken order 1");
+    site.expect("export all.export --while-running", 1, "the latest subnets of family `branch`");
     site.expect("realign 0", 0, "Families create new names on subnet 0 again");
 
     assert_eq!(
