@@ -1416,7 +1416,8 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 
 | Test | Change |
 |---|---|
-| `bridge::renumbering`, the first two | They run `tess realign` after their restore, as the manual now says. Without it the member's creation waits ([why](placing-members.md)) |
+| `lives::a_stranger_opens_a_lot…` | It expected `--subnets` to be refused. It now expects that of a subnet which lacks the tenant |
+| `bridge::renumbering`, the first two, and `old_data::changed::a_backup_of_version_*_restores…` | They run `tess realign` after their restore, as the manual now says. Without it the member's creation waits ([why](placing-members.md)) |
 | `the_first_block_of_a_new_version_waits_for_no_unused_module` | It was expected to fail. It now turns the compiler's threads off, so that whatever is compiled has held up the block, and also checks that a call compiles only its own module |
 | `validation`'s limits on functions and on the gas of compiling | The modules are larger, as the limits are. `every_attack_can_be_deployed` still holds attacks to the old price |
 | `one_nodes_manifests_keep_the_subnets_disruption_budget`, `unequal_cells_grow_if_the_larger_is_named` | They were expected to fail. The first now checks the exact budget, in two namespaces |

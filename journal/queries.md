@@ -47,6 +47,15 @@ Four nodes and a gateway shared four busy cores with the clients, in a developme
 So a plain query takes one round trip and a join two, whatever the map's size. TypeScript's repeated join came from the gateway's cache.
 Its walk of a million rows first ran out of fuel where Rust's did not, so we lowered its price for an instruction.
 
+Later, with arguments that the client had not asked for before, `tess` included (medians of 9, twelve nodes on the four cores):
+
+| Query | TypeScript | The bridge | `tess query` |
+|---|---|---|---|
+| The last four of a range | 36 | 36 | 441 |
+| A join of 11 to 19 rows | 65 | 99 | 498 |
+
+Each run of `tess` connects, resolves the name, and fetches and compiles the module.
+
 ## Long walks
 
 A walk of a million rows took 13 to 20 s. It had three causes.

@@ -40,7 +40,7 @@ async fn a_stranger_opens_a_lot_and_calls_it_by_name() {
     site.json("deploy house.wasm");
     site.expect("family lot.wasm", 1, "--creator");
     site.expect("family lot.wasm --creator house", 0, "Family lot lives on subnets 0, 1, and 0.1.2 may");
-    site.expect("family lot.wasm --subnets 1", 1, "a family cannot move");
+    site.expect("family lot.wasm --subnets 1,2", 1, "subnet 2 has no tenant 1");
 
     site.expect("govern propose delete --family lot", 0, "");
     site.expect("govern sign order.json", 0, "");

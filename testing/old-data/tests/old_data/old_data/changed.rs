@@ -23,7 +23,7 @@ fn start(files: &Unpacked) -> (Cluster, Up) {
     (cluster, added)
 }
 
-async fn assert_whole(files: &Unpacked, cluster: &Cluster) {
+async fn assert_whole(files: &Unpacked, cluster: &Cluster, is_restored: bool) {
     let pool =
         ConnectionPool::new(cluster.network().clone(), Default::default()).unwrap().with_timeout(TIMEOUT);
     let tess = &files.operators;
@@ -39,6 +39,9 @@ async fn assert_whole(files: &Unpacked, cluster: &Cluster) {
     assert_eq!(importer.import().await.unwrap().unwrap().parts, 1);
     importer.abandon_import().await.unwrap();
     assert!(tess.run("call lot/clock bid 7").unwrap_err().to_string().contains("TooLow"));
+    if is_restored {
+        tess.run("realign 0").unwrap();
+    }
     tess.run("call lots open \"vase\"").unwrap();
     tess.order("passes waive", &["network/user.key", TWO_GOVERNORS[1]]).unwrap();
     assert!(tess.order("width 1", &TWO_GOVERNORS[..1]).is_err(), "one governor of three was obeyed");
@@ -84,7 +87,7 @@ async fn assert_conversion_ends(files: &Unpacked, pool: &ConnectionPool) {
 async fn take_over(version: u16) {
     let files = Unpacked::at_recorded_address(&format!("changed-{version}"));
     let (cluster, _added) = start(&files);
-    assert_whole(&files, &cluster).await;
+    assert_whole(&files, &cluster, false).await;
     assert!(files.operators.run("govern activate resharing.json").unwrap().contains("has entered epoch"));
 }
 
@@ -95,7 +98,7 @@ async fn restore(version: u16) {
         files.operators.run(&format!("restore backups/0 --config network/nodes/{node}/node.toml")).unwrap();
     }
     let (cluster, _added) = start(&files);
-    assert_whole(&files, &cluster).await;
+    assert_whole(&files, &cluster, true).await;
 }
 
 #[tokio::test]
@@ -187,5 +190,5 @@ async fn a_backup_of_version_11_restores_a_subnet_whose_member_was_replaced() {
 async fn a_network_that_the_last_version_handed_to_this_one_finishes_what_was_half_done() {
     let files = Unpacked::at_recorded_address(&format!("handed-{}", PROTOCOL_VERSION - 1));
     let (cluster, _added) = start(&files);
-    assert_whole(&files, &cluster).await;
+    assert_whole(&files, &cluster, false).await;
 }
