@@ -58,3 +58,14 @@ So a list adds about two blocks to a creation, and nothing to a lookup. `tess fa
 
 **Tests.** `placing::` on the executor has a control, in which a subnet that is not told of its restore does create the second cell, and random stories of lists that arrive late, deletions and restores on four subnets.
 `members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_an_upgrade_and_a_move` plays all three cases but the first on real processes, and `changes.test.ts` has the TypeScript client.
+
+One run by hand had 180 callers race for names through creators on those three subnets, while the list changed five times, a module of 1.85 MB was deployed, three nodes were paused in turn and two were killed.
+Its 4,424 calls made 1,342 names. Each had one cell and one caller who was told that it was new, and no call failed. It had no restore.
+
+**A wrong guess.** We took it that only the tests of outboxes create members after a restore. Six tests of old backups do too, and waited until they ran `tess realign`. An operator will meet the same, and is told only by `tess restore` and the asking cell's log.
+
+**What is left.**
+
+- No status line or alert shows a suspected restore. The row `00 12` has it.
+- A restored subnet whose governors have no delegate must appoint one, as for any `tess realign`.
+- A family's ninth list is refused. Lists that no name uses could be dropped only with a record of that on every home.
