@@ -150,3 +150,20 @@ test("a stalled subnet gets one salt from a page, once at each gateway", async (
   const saltsMax = Math.ceil((performance.now() - beganMs) / 30_000);
   assert(time.salts.length > 0 && time.salts.length <= 3 * saltsMax, `${time.salts.length} requests`);
 });
+
+test("the trusted time counts from before the client derives its key", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const members = [{ api: "127.0.0.1:1" }];
+  const network = { id: "00".repeat(8), subnets: [{ certifying: { key: "" }, members }] };
+
+  const client = new Client(network, {
+    trustedTimeMs: 5000,
+    get secretKey() {
+      nowMs = 400;
+      return new Uint8Array(32);
+    },
+  });
+
+  assert.equal(client.timeMs(0), 5400);
+});
