@@ -65,6 +65,8 @@ The eight bounded the surprise of an answer that holds a module. A read of cells
 | 8 fetches | 317 | 3,889 ms |
 | 32 | 0 | 246 ms |
 
+**The whole drill then passed,** at 3bc3779b with bug 3360's fix, with priority on a machine at a load of about 100: the draw took 7,423 ms, Pay 413 ms, and waiting 0.78 of a core. No read for a pass failed. It has not been run on a quiet machine since the fix.
+
 One address can still have only about 900 uncached reads a second from each gateway. A burst several times the drill's would bring the stall back, since a gateway is not told of a read that its client has given up.
 
 ## Joins
@@ -90,7 +92,26 @@ and all that are more than 256 behind it are `NonceEarly`. The pool then sends e
 | One call for a join | Details would be sealed before the buyer has a number, and so under a key that `forget` cannot find if the join is refused. Not built |
 | **A list of joins in each call** | It halves the bytes, leaves about 100 calls in flight, and spares the bridge and the servers most requests. A server sends a call at once when it is idle, and otherwise every 25 ms |
 
+### What stands in the way of 5,000
+
+**That aim is missed:** the whole drill gave 3,589. No process is short of CPU, and more servers make it worse, so it is still the gaps in one key's nonces.
+
+| 60,000 joins, on a shared machine | Four servers | Six |
+|---|---|---|
+| a second, and calls turned away for each that was answered | 3,995; 0.19 | 3,006; 0.89 |
+| with batches spaced 20 ms apart (5089854a) | 3,865; 0.13 | 3,018; 0.95 |
+
+So bursts of `enrol_all` are not the trigger, as we had guessed, and the spacing was not kept. The joins take about 13 million gas a block, against a share of 46 million. **Why a block first says `Overloaded` is not known.** Log the share and the estimate in `FairPass::decide`
+when it does: a maker may have asked for less gas, or several rounds' batches may have met in one block. After that, a window for each key in the pool would keep one refusal from costing half a second.
+
 ## Orders
 
-`rates.ts` with 10,000 buyers, from the first order to the last charge's record, on a shared machine: 2,027 a second, and 2,363 once an outbox's scan no longer paused for entries that are under way, and the mock had no Express. The orders themselves were certified at about 4,000 a second.
+`rates.ts` with 10,000 buyers, from the first order to the last charge's record, on a shared machine: 2,027 a second, and 2,363 once an outbox's scan no longer paused for entries that are under way, and the mock had no Express. The orders themselves were certified at about 4,000 a second, so **the aim of 3,000 is met for orders and missed for their charges.** Each charge is acknowledged by a call of the same one key, and we have not looked at the nodes' counters for those.
 `rates.ts` also took a node's `NotAccepted` for success, and then waited ten minutes for charges that never came. It now sends such an order again.
+
+## The other drills, and what is left
+
+On the quiet machine at 5a30bc25, `browsers` passed, and `storms` missed one limit: `tickets` took 252.6 ms in `calm`, against 250. Its `faulty` took 386 against 500.
+
+- Two browsers that share a recovery code share nonces. The loser of a race cannot prove that its call did not run, so it says "Unknown", now with the likely reason. Only a key for each browser would end that.
+- `paging.rival` stays two algorithms. The Rust one is used only by the driver's buyers, and starts again elsewhere. In a browser on a slow link that would throw away pages, and a port of the rival would serve no user.
