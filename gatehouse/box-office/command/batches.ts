@@ -5,9 +5,9 @@
 
 import { Unfinished, type Bridge } from "./bridge.ts";
 
-/** A call that comes later than this after the last one is sent at once. */
-const INTERVAL_MS = 25;
-const ITEMS_MAX = 64;
+/** Calls leave at least this far apart, since a burst would pass the node's share of a block's gas. An idle server sends at once. */
+const INTERVAL_MS = 20;
+const ITEMS_MAX = 40;
 /** What a call's arguments may have, less the list's length. */
 const BYTES_MAX = 16 * 1024 - 4;
 
@@ -15,14 +15,14 @@ type Reply<T> = { value: T; height: number };
 
 interface Item<T> {
   args: object;
+  bytes: number;
   resolve(reply: Reply<T> | Promise<Reply<T>>): void;
   reject(error: unknown): void;
 }
 
 /** Each item must be safe to repeat. */
 export class Batches<T> {
-  #items: Item<T>[] = [];
-  #bytes = 0;
+  readonly #waiting: Item<T>[] = [];
   /** It is set for an interval after each call. */
   #timer?: ReturnType<typeof setTimeout>;
 
@@ -33,19 +33,19 @@ export class Batches<T> {
 
   /** It ends as the bridge's `call` does. The arguments take at most `bytes` when they are encoded. */
   call(args: object, bytes: number): Promise<Reply<T>> {
-    if (this.#bytes + bytes > BYTES_MAX || this.#items.length === ITEMS_MAX) this.#flush();
     return new Promise((resolve, reject) => {
-      this.#items.push({ args, resolve, reject });
-      this.#bytes += bytes;
-      if (!this.#timer) this.#flush();
+      this.#waiting.push({ args, bytes, resolve, reject });
+      if (!this.#timer) this.#sendNext();
     });
   }
 
-  #flush(): void {
-    const items = this.#items;
-    [this.#items, this.#bytes] = [[], 0];
-    clearTimeout(this.#timer);
-    this.#timer = items.length > 0 ? setTimeout(() => this.#flush(), INTERVAL_MS) : undefined;
+  #sendNext(): void {
+    let total = 0;
+    const fitting = this.#waiting
+      .slice(0, ITEMS_MAX)
+      .filter(({ bytes }, at) => (total += bytes) <= BYTES_MAX || at === 0);
+    const items = this.#waiting.splice(0, fitting.length);
+    this.#timer = items.length > 0 ? setTimeout(() => this.#sendNext(), INTERVAL_MS) : undefined;
     if (items.length === 1) this.#sendAlone(items[0]);
     if (items.length > 1) void this.#sendTogether(items);
   }
