@@ -99,7 +99,7 @@ and all that are more than 256 behind it are `NonceEarly`. The pool then sends e
 | 60,000 joins, on a shared machine | Four servers | Six |
 |---|---|---|
 | a second, and calls turned away for each that was answered | 3,995; 0.19 | 3,006; 0.89 |
-| with batches spaced 20 ms apart (5089854a) | 3,865; 0.13 | 3,018; 0.95 |
+| with batches spaced 20 ms apart (434a64ed) | 3,865; 0.13 | 3,018; 0.95 |
 
 So bursts of `enrol_all` are not the trigger, as we had guessed, and the spacing was not kept. The joins take about 13 million gas a block, against a share of 46 million. **Why a block first says `Overloaded` is not known.** Log the share and the estimate in `FairPass::decide`
 when it does: a maker may have asked for less gas, or several rounds' batches may have met in one block. After that, a window for each key in the pool would keep one refusal from costing half a second.
