@@ -303,6 +303,10 @@ impl BorshDeserialize for Family {
         let (subnets, module, creators) =
             BorshDeserialize::deserialize_reader(&mut plain_count.chain(&mut *reader))?;
         let earlier = if count & HAS_EARLIER == 0 { Vec::new() } else { Vec::deserialize_reader(reader)? };
+        // Each family has one encoding.
+        if count & HAS_EARLIER != 0 && earlier.is_empty() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         Ok(Self { subnets, module, creators, earlier })
     }
 }
@@ -350,6 +354,8 @@ mod tests {
 
         assert_eq!(encode(&first), encode(&(&first.subnets, first.module, &first.creators)));
         assert!(placed.continues(&first) && !first.continues(&placed));
+        let none = [&encode(&(HAS_EARLIER | 1, SubnetId(4), first.module))[..], &[0; 8]].concat();
+        assert!(crate::decode::<Family>(&none).is_err());
         let families = [placed, first];
         assert_eq!(crate::decode(&encode(&families)), Ok(families));
     }
