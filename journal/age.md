@@ -117,4 +117,4 @@ So restarts now meet their limit, memory narrowly misses it, and the bytes are a
 | an early build of the new one | 581 | 586 | 607 | 627 | 656 | 667 | 710 |
 
 **Memory still grows, by 21%, and we have not found most of the cause.** It is not the pools of threads, as we had supposed: the growth began in minute 10, and the first dry runs after the start came in minute 19. Nor is it the unused part of huge pages, since only 22 of 600 MiB were zeros.
-No gauge of memory grew, but the state did, from 411 to 648 MB, and reads of the disk with it. The next step is to add up the allocator's pages by size again, and to run it with `MIMALLOC_ALLOW_THP=0`.
+No gauge of memory grew, but the state did, from 411 to 648 MB, and reads of the disk with it. [Memory by size](memory-by-size.md) has the cause, and its fix.

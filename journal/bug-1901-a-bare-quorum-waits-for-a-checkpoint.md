@@ -48,5 +48,6 @@ The sale on 39 machines has not been run again, so that this was its cause is st
 
 **With pages and twigs it is still open.** The longest waits were 2.6, 4.6, 6.3, 4.3, 4.8, 5.3 and 7.3 s, for parts that take 0, 1, 1.5, 2, 2.5, 3 and 5 s. So the test's one case, of 2 s, passed by its phase, and the test now has 5 s too.
 The next thing to try is a bounded overdraft: while f + 1 peers are stalled, a stopped node executes a block every 3 s, until it is a quarter over its budget.
+By calculation that would only just pass: the test's disk saves a block in 3.5 s, so any slower one would use up the overdraft. It was not built. A cure must make the blocks write less, and not only run them later.
 
 **Tests.** `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` is expected to fail, and `a_bare_quorum_with_a_slow_node_certifies_every_5_s` is its control.

@@ -31,7 +31,7 @@ A sale's cache turns from the opening state's large rows to buckets of nonces, w
 | Copy each leaf that the sweep passes ([bug 1925](bug-1925-half-empty-pages.md)'s fix) | The copies fill the holes of the same sparse pages, since the allocator prefers none. Removed |
 | A log of leaves, with a copying collector | It has no sizes at all. But at 85% full, evenly rewritten leaves are copied 3.5 times, which by calculation is a fifth of the executing thread at 150,000 calls a second. Not built |
 | Count the process's memory against the budget | Evicting frees no page, and the cache would depend on the allocator. Not built |
-| An array for each size of leaf, whose lowest vacant block is taken first | Built, and **worse than before:** 502 MiB against 446 in the sixth minute of a sale with a budget of 128. Each of some 25 arrays ends in a huge page of its own |
+| An array for each size of leaf, whose lowest vacant block is taken first | Built in 307d8a6d, and **worse than before:** 502 MiB against 446 in the sixth minute of a sale with a budget of 128. Each of some 25 arrays ends in a huge page of its own |
 | **One array of slabs of 32 KiB for all sizes, and one of slots. The lowest vacant block is taken first** | Chosen. An empty slab serves any size, and a steady load moves nothing. When the mix changes, what is in use gathers at the start, and the rest goes back in whole huge pages |
 
 - Vacant blocks are bits, and a writer takes 32 blocks or 512 slots at a time. So freeing a leaf touches none of its bytes, and the pool of spare buckets is gone.

@@ -218,3 +218,31 @@ It takes 45 s for 100,000 cells, and is bound by the gas of the manager, which r
 
 **The question.** Checkpoints are now encoded on four threads. What caps 13 machines at 150,000 calls a second, with and without the hot cell?
 One machine cannot say: four nodes and the driver on 32 shared cores carried 103,000, and their threads queued for a processor for longer than they ran. The smallest cluster that can is 13 hosts of 8 cores, and six drivers.
+
+**They carried 87,000 to 106,000 calls a second, and missed every wait.** Each row is one sale of 20 s at `--scale 2.5`, with the standard state. The last two had other, older machines than the first two.
+
+| Build | Hot cell | Calls/s | Round, ms | Hold: median, worst p99 (500) | Hosts with a fifth or more of their CPU withheld |
+|---|---|---|---|---|---|
+| 5a30bc25 | yes | 106,000 | 72 | 3,902; 9,020 | 3 to 6 |
+| the same | no | 95,000 | 80 | 5,454; 11,604 | 5 to 7 |
+| 439c2099, with a shorter time slice for cells on every second host | no | 87,000 | 78 | 14,668 at worst | 3 or 4 |
+| and two groups for each core | no | 88,000 | 79 | 14,211 at worst | 3 or 4 |
+
+- **Checkpoints are no longer the cap.** They took a fifth to a quarter of a core, and 36 to 47% of that was the kernel's zeroing of new pages.
+- **The cap is execution's wall time on the ninth quickest host.** A message took 2.5 µs on a host that had its CPU, which would allow 240,000 calls a second. With a fifth to 60% withheld it took 4 to 15, and older processors took 3 to 7 with none withheld. The load allows 4.
+  A block waits about ten times for the slowest of eight threads, so withheld CPU costs more than its share.
+- **That is not the only cap.** While only three hosts were slow, the rate was about 112,000, and blocks had 8,500 to 11,000 of their 14,400 calls. Admission's window must have held the rest back, which we infer and did not measure.
+- **Clients stay with a node that trails by seconds,** so even reads had a p99 of 2 s.
+- Freeing a pin held up a block by 40 to 105 ms every 5 s ([bug 3301](bug-3301-freeing-a-pin-held-up-a-block.md)). The later sales still had such blocks, at these and other times, so **its fix has shown no gain in a sale.**
+
+| Tried | Result |
+|---|---|
+| A time slice of 1.4 ms for the threads that run cells (374429ab) | They queued for 0.46 to 0.79 of their running time, and the other hosts' for 0.43 to 0.85. Not kept |
+| Two groups for each core (the same commit) | The same rate, for 6% more CPU. Not kept |
+| Threads take shares of hashing and freeing as they become free | Kept. It was measured only with the slabs and bug 3301's fix, below |
+
+Four nodes on a quiet 32-core machine played that load with a tenth of the reads and a fifth of the state, three times each in turn. 789ff8ac answered 111,000, 122,000 and 115,000 calls a second. With those three changes it was 121,000, 85,000 and 135,000, the second while 15% of the CPU was withheld.
+A block's p99 was 125 to 139 ms before, and 116 to 159 after. So no gain is shown.
+
+**What stands in the way.** A wide block takes about 14 µs of CPU a call, but gets only 2.3 to 3 cores' worth at a time. The trie has over half of it, in cache misses, and no function has an eighth. The next steps are to hash a block beside the next one's first wave,
+to stop giving calls to a node that trails, and to play the line on hosts whose CPU is their own.

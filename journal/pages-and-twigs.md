@@ -91,16 +91,16 @@ It fails if the cleaner ignores raised nodes. It did not notice when any checkpo
 
 ## What stands in the way, and what to do next
 
-- **The runs above were short, on a busy machine, and none had 25 GB.** [aged-stores.md](aged-stores.md) has any longer ones. Play the line on a quiet machine first, with a restart. Filling an aged index from a cold disk has not been timed.
-- **The index is at its limit at the line.** It is 4.3% of the state, so 25 GB needs 1,075 MB of the 1,074 that half of 2 GiB allows. Pages of 3 or 4 KiB beyond ten budgets would shrink it, for more bytes written. That is untried.
+- **The runs above were short, and none had 25 GB.** [memory-by-size.md](memory-by-size.md#a-long-aged-sale) has one of 12.5 GB for 20 minutes.
+- **The index was at its limit at the line, and needed no change of format.** At 10 GB it took 425 MiB, with 33 to 42 of directories, and about 80 of replaced twigs that cold slots still held. That is 1,350 for 25 GB, so its share of the budget rose from a half to three quarters.
+  Pages of 4 KiB would halve it, but double the bytes for a change, which are at their limit too. A writer can choose them without a new format. An index without hashes would cost every cold key a second read.
 - **The state's thread takes 45 to 70 µs a call with the small cache, and 27 with the large one.** A cold key adds about 24 slots, which the sweep must free again. A key that no dry run has loaded took 23 µs, against 10 in the old layout, in one run.
   The cure would be to let one slot stand for a path within a twig.
 - **Cleaning reads whole segments,** which is half of an aged call's bytes. Direct reads of the live runs would take a third of that, for about half a read more a call. Cleaning from 1.7 times in place of 1.55 would move about a third less, by calculation.
-- **A changed row pins its whole page.** While stores were aged at width 4, 128 MiB came to 225 to 420, and 420 MiB to 1,150. Execution is now held at one and a half budgets ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)).
+- **A changed row pins its whole page** until its checkpoint, so execution is held by the cache's excess ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)).
 - **Writing a part does not overlap encoding the next,** which is probably why four threads gain little over two.
 - **Rot in a twig that the index lacks** loses all under it, and a scrub does not read the segments' directories. Each is written twice.
 - The old segments go only at the end of a conversion, so it needs room for a second state. Its pace is 1 MiB a block, or 26 minutes for 25 GB at 16 blocks a second.
-- [Bug 1926](bug-1926-slots-are-never-given-back.md) is not ended by this layout.
 
 ## What went wrong on the way
 
