@@ -1,4 +1,4 @@
-# Bug 1901: a bare quorum certified nothing while one node waited for its checkpoint (open)
+# Bug 1901: a bare quorum certified nothing while one node waited for its checkpoint
 
 **Found by** [a sale on 39 machines](together.md), with 42 MiB of cache a node. All nine running nodes of a subnet were needed. One was short of CPU and 10 to 14 blocks behind, and nothing was certified for 14 s.
 
@@ -48,6 +48,14 @@ The sale on 39 machines has not been run again, so that this was its cause is st
 
 **With pages and twigs it is still open.** The longest waits were 2.6, 4.6, 6.3, 4.3, 4.8, 5.3 and 7.3 s, for parts that take 0, 1, 1.5, 2, 2.5, 3 and 5 s. So the test's one case, of 2 s, passed by its phase, and the test now has 5 s too.
 The next thing to try is a bounded overdraft: while f + 1 peers are stalled, a stopped node executes a block every 3 s, until it is a quarter over its budget.
-By calculation that would only just pass: the test's disk saves a block in 3.5 s, so any slower one would use up the overdraft. It was not built. A cure must make the blocks write less, and not only run them later.
 
-**Tests.** `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` is expected to fail, and `a_bare_quorum_with_a_slow_node_certifies_every_5_s` is its control.
+## The fix
+
+The case of 2 s failed again, with 6.2 s, when another change moved its phase. So the overdraft was built, as rule `flow.overdraft`. It does not wait for peers to say that they are stalled, since a node that is current does not ask them.
+It goes by the heights that they have executed. The longest waits are now 3.2, 3.2, 3.5 and 3.4 s for parts of 1, 1.5, 2.5 and 3 s, and parts of 2 and 5 s pass too.
+
+**Cost.** A node that the subnet needs can take a quarter of its budget more, and one block.
+
+**Limit.** By calculation, a disk that stays slower than one block in about 3 s uses the overdraft up, and then stops a bare quorum as before. A cure for that must make blocks write less, and not only run them later.
+
+**Tests.** `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` and the tests of other speeds beside it. `a_bare_quorum_with_a_slow_node_certifies_every_5_s` is their control.

@@ -1430,3 +1430,11 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 | `a_key_of_version_14_opens_without_a_time` | It rewrote a new key's file, which is now a pack. It now writes the files of versions 14 and 16 itself, and also demands that the key stays its person's, and can be destroyed |
 | "a second tab does not replace a passkey ..." | It failed once, because it took a closed tab's lock to be free at once. It now waits for that lock, and demands the same |
 | Two tests that patched the mock provider's Express | The mock has no Express now, since it held the drill `crowd` to 4,000 joins a second. They delay and replace the same answers through its `send` |
+
+## Memory by size, and bug 1901
+
+| Test | Change |
+|---|---|
+| `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` | It is no longer expected to fail. Its story and limit are as they were |
+| `a_cache_that_was_full_of_branches_takes_no_more_memory_when_it_fills_with_large_rows` | The same |
+| All of `process_memory.rs` | They count the allocator's pages as far as those are resident, since the state now gives back memory inside its own blocks. With this measure the old code still fails the last test, by 50 MiB. The limit for rows of other sizes is a quarter of what it was, and the reader's test has large rows too |

@@ -40,3 +40,50 @@ A sale's cache turns from the opening state's large rows to buckets of nonces, w
 - Leaves over 8 KiB, and twigs, stay with the allocator.
 
 A wrong turn: the first test counted resident pages with `mincore`, and showed almost no gain. A slot that has been given back and is only read is the system's page of zeros, which `mincore` counts.
+
+## What it gains
+
+Two sales ran side by side, once, with `--subnets 1 --nodes 1 --scale 0.0625 --memory-mib 128 --seconds 1800`. The newer build also has the queues for eviction, and [bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)'s fix. These are means of the resident MiB over two minutes.
+
+| About minute | 1 | 5 | 9 | 13 | 17 | 21 | 25 | 29 | From 9 to 29 |
+|---|---|---|---|---|---|---|---|---|---|
+| 5a30bc25 | 331 | 372 | 404 | 408 | 416 | 422 | 421 | 429 | 6.2% |
+| with slabs | 350 | 389 | 402 | 407 | 403 | 405 | 409 | 410 | 2.0% |
+
+That is half the size of the sale that grew by 21%, and here the old build is within 10% too. A young node has about 20 MiB more than before. The drill `soak` has not been played with slabs.
+
+The standard sale on 13 nodes ran for 11 s on a quiet machine, three times each in turn, at 789ff8ac and with slabs, [handles](old-states.md) and [bug 3301](bug-3301-freeing-a-pin-held-up-a-block.md)'s fix.
+
+| | Nodes' cores | Holds' p99, ms | A node's peak, MiB |
+|---|---|---|---|
+| before | 5.0, 5.1, 5.0 | 204, 202, 209 | 608, 600, 578 |
+| after | 4.4, 4.7, 4.8 | 205, 199, 205 | 580, 575, 569 |
+
+**The drills `slow-execution` and `slow-subnet` probably have another cause.** They compare seconds 80 to 100 with 120 to 140, in a cache that is far from full. In one node of the standard sale, the state itself grew from 450 to 471 MiB between those, with its outcomes and nonces.
+A checkpoint added 40 to 50 MiB for a few seconds. We did not play the drills.
+
+## A long aged sale
+
+One node had 12.5 GB and 1 GiB, with `--scale 0.125 --users 1750000 --cell-kib 2440 --live --cold --aged --width 4`, for 1,225 s. It was killed and started at 605 and 1,205 s. It shared four cores with its driver and the two sales above, and other loads took all of the machine several times.
+The build had slabs, bug 3101's fix and an early form of the quicker dry runs.
+
+| For a call | Minutes 1 and 2 | 1 to 10 | 11 to 20 | Aim |
+|---|---|---|---|---|
+| records read | 1.54 | 1.88 | 2.24 | 1.5 |
+| KB read | 4.8 | 6.2 | 7.7 | 8 |
+| KB written | 3.5 | 4.3 | 5.0 | 5 |
+| of that, by the cleaner | 0.6 | 1.1 | 1.7 | |
+| CPU µs | 184 | 186 | 184 | |
+
+- **It missed the first row.** Holds' p99 was within 500 ms in 769 of the 1,225 seconds, and at most 348, 433 and 374 ms in three quiet spans of 100 s or more. It was 40 s at worst. Most bad spans began with another load on all cores, but not that of seconds 510 to 600.
+- Every event was answered, and no answer was wrong. The first restart served after 3.1 s. The second came in a backlog on a full machine and took 9.3 s, which the checker reports as three violations of P7.
+- The cache was full again 10 to 14 s after each start. The node's files were 24.8 GB at the end.
+- **Memory was 1,825 MiB in minutes 9 and 10, and 2,092 in 19 and 20,** which is 15% more. The later span followed a backlog, but the quiet minutes before that had about 1,980. The cache kept to its budget.
+
+## What stands in the way
+
+- **Twigs are still the allocator's.** After the second restart, slabs had 290 MiB and the allocator's heap 1,650, slots included. In the run of 10 GB, 429 MiB of twigs lay in 541 of pages, and a twig of 1,408 bytes takes 1,536.
+  The cleaner's thread allocates them at a start, and the checkpoint's replace them. Put them in slabs next, and then try purging the rest of the heap in steps of 64 KiB. Until then, 25 GB and 2 GiB would by extrapolation take nearly all of 4 GiB.
+- The allocator's pages for blocks of 4 to 64 KiB hold 44 to 100 MiB in every node, for 1 to 20 that are live.
+- **Records for a call rise as the nonces outgrow the cache.** The index and the unsaved paths leave it little, and about half of what nodes take is slots. One slot for a path within a twig would give much of that to rows.
+- Bytes written rise with the nonces too, so the line Age's bound on them is missed.

@@ -8,7 +8,9 @@ const SHORT_SLICE: Duration = Duration::from_micros(700);
 /// Since Linux 6.12, a thread that wakes preempts one with a longer slice. Its share of the processor stays the same, so this
 /// needs no privilege and starves nobody. Older kernels ignore it, and a refusal costs only time.
 #[allow(unsafe_code, reason = "no library wraps this call; journal/a-holds-tail.md has the gain")]
-pub(crate) fn shorten() { shorten_to(SHORT_SLICE) }
+pub(crate) fn shorten() {
+    shorten_to(SHORT_SLICE)
+}
 #[allow(unsafe_code)]
 pub(crate) fn shorten_to(slice: Duration) {
     // SAFETY: the structure holds only integers. The kernel is given its size, and keeps no pointer to it.

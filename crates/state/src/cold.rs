@@ -204,8 +204,12 @@ impl Arena {
     ///
     /// Reservations and old versions can cause an excess too, which no checkpoint would end. So much must be unsaved as well.
     pub(crate) fn is_pinned_over_budget(&self) -> bool {
-        let excess_bytes_max = (self.budget_bytes / 2).min(RESERVED_BYTES_MAX + self.slack_bytes());
-        self.excess_bytes() > excess_bytes_max && self.unsaved_bytes > self.room_bytes() / 4
+        self.excess_bytes() > self.pinned_excess_bytes_max() && self.unsaved_bytes > self.room_bytes() / 4
+    }
+
+    /// It leaves room for reservations.
+    pub(crate) fn pinned_excess_bytes_max(&self) -> usize {
+        (self.budget_bytes / 2).min(RESERVED_BYTES_MAX + self.slack_bytes())
     }
 
     /// Whether the cache has most of its budget, or unsaved nodes are [pressing](Self::is_pressed) on it.

@@ -64,6 +64,9 @@ const SLOWED_LAG_MAX: Duration = Duration::from_millis(1500);
 /// The same in heights below a quorum's execution. A node stops serving at 12 (`serve.current`), however quick the rounds are.
 const SLOWED_HEIGHTS_MAX: u64 = 5;
 
+/// Rule `flow.overdraft`. A stopped node that the subnet needs rests this long between two blocks.
+const OVERDRAFT_REST: Duration = Duration::from_secs(2);
+
 /// Rule `catch-up.slack`. Blocks of this much gas take about as long as the quickest round, so they can fill execution.
 const FILLING_GAS: u64 = BLOCK_GAS_MAX / 4;
 /// Rule `catch-up.slack`. The rest after a costly block is this part of its time, up to a limit.
@@ -84,6 +87,8 @@ pub(crate) struct FlowControl {
     /// Rule `flow.certificates`. Nothing is handed to execution meanwhile.
     awaits_certificate: bool,
     hold: WriteStall,
+    /// Rule `flow.overdraft`. Whether the state worker has been told to run its next block in any case.
+    has_overdraft: bool,
     slow_checkpoints: SlowCheckpoints,
 
     /// When the last block came back from execution, and how long the rests after it are (`flow.checkpoint`, `catch-up.slack`).
@@ -167,6 +172,7 @@ impl FlowControl {
             payload_finalized_at: now,
             awaits_certificate: false,
             hold: WriteStall::None,
+            has_overdraft: false,
             slow_checkpoints: SlowCheckpoints::new(me, subnet),
             executed_at: now,
             slowed_rest: Duration::ZERO,
@@ -214,7 +220,7 @@ impl FlowControl {
         let starved =
             if self.hold == WriteStall::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
         self.waited = (self.waited + starved).saturating_sub(period / WORTHWHILE_SPEED).min(WAITED_MAX);
-        (self.executed_at, self.progress_at) = (now, now);
+        (self.executed_at, self.progress_at, self.has_overdraft) = (now, now, false);
         now.since(started)
     }
 
@@ -246,7 +252,7 @@ impl FlowControl {
     }
 
     pub(crate) fn forget_waits(&mut self, now: Time) {
-        (self.progress_at, self.waited) = (now, Duration::ZERO);
+        (self.progress_at, self.waited, self.has_overdraft) = (now, Duration::ZERO, false);
     }
 
     pub(crate) fn caught_up(&mut self) {
@@ -306,6 +312,18 @@ impl FlowControl {
         probe!("catch-up: a replay pauses for a download", self.is_paused);
     }
 
+    /// Rule `flow.overdraft`. When a stopped replica may run another block, if no quorum has gone on without it.
+    fn overdraft_at(&self, store: &BlockStore, conditions: Conditions) -> Option<Time> {
+        let is_needed = conditions.executed_by_quorum <= store.executed_height();
+        (self.hold == WriteStall::Stopped && is_needed).then(|| self.executed_at + OVERDRAFT_REST)
+    }
+
+    /// Returns true once for each block that the state worker is to run though it is stopped.
+    pub(crate) fn take_overdraft(&mut self, now: Time, store: &BlockStore, conditions: Conditions) -> bool {
+        self.overdraft_at(store, conditions).is_some_and(|at| now >= at)
+            && !std::mem::replace(&mut self.has_overdraft, true)
+    }
+
     /// Whether execution may have another block now. It takes more at once of a `run_of_empty_blocks`.
     pub(crate) fn may_hand_over(
         &mut self,
@@ -319,6 +337,7 @@ impl FlowControl {
         let rests_until = match hold {
             _ if self.is_paused => conditions.paused_until,
             WriteStall::Slowed => Some(self.executed_at + self.slowed_rest),
+            WriteStall::Stopped => self.overdraft_at(store, conditions),
             WriteStall::None if conditions.leaves_slack && self.block_gas > FILLING_GAS => {
                 Some(self.executed_at + self.slack)
             }
@@ -328,12 +347,12 @@ impl FlowControl {
         let is_costly = self.block_gas > BLOCK_GAS_MAX / 2;
         let executing_max = match run_of_empty_blocks {
             _ if self.awaits_certificate
-                || hold == WriteStall::Stopped
+                || (hold == WriteStall::Stopped && !self.has_overdraft)
                 || self.rests_until != Time::NEVER =>
             {
                 0
             }
-            _ if rests_until.is_some() => 1,
+            _ if rests_until.is_some() || hold == WriteStall::Stopped => 1,
             // Rule `snapshot.when`. Each round of pieces waits for the blocks that the worker has.
             _ if is_costly && conditions.is_downloading => 1,
             _ if is_costly => EXECUTING_COSTLY_MAX,

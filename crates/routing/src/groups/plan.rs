@@ -14,7 +14,8 @@ use crate::bounds::{GROUP_GAS, GROUP_RANGES, ROW_GAS};
 use crate::layout::Rows;
 use crate::{Account, BlockContext, Router, TenantCalls};
 
-static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_GROUPS").map_or(1, |it| it.parse().unwrap()));
+static X: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| std::env::var("X_GROUPS").map_or(1, |it| it.parse().unwrap()));
 pub(crate) struct Plan {
     /// The tenant's manager.
     manager: CellId,

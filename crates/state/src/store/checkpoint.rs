@@ -261,6 +261,13 @@ impl State {
         nodes.charged_unsaved_bytes() > nodes.room_bytes() || nodes.is_pinned_over_budget()
     }
 
+    /// Whether a state that is [full](Self::is_full_of_unsaved) has passed its limits by less than a quarter of its budget.
+    pub fn can_overdraw(&self) -> bool {
+        let (nodes, overdraft_bytes) = (&self.trie.nodes, self.trie.nodes.budget_bytes / 4);
+        nodes.charged_unsaved_bytes().saturating_sub(nodes.room_bytes()) < overdraft_bytes
+            && nodes.excess_bytes() < nodes.pinned_excess_bytes_max() + overdraft_bytes
+    }
+
     fn idle_store(&mut self) -> Result<&mut Store, Error> {
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         if store.writing { Err(Error::Checkpointing) } else { Ok(store) }

@@ -360,6 +360,15 @@ fn longest_wait_of_a_bare_quorum(checkpoint_write: Duration) -> Duration {
     longest
 }
 
+/// One speed can pass by its phase.
+#[test]
+fn a_bare_quorum_certifies_every_5_s_at_any_speed_of_disk_up_to_3_s_a_part() {
+    let waits =
+        [1_000, 1_500, 2_500, 3_000].map(|ms| longest_wait_of_a_bare_quorum(Duration::from_millis(ms)));
+    println!("{waits:?}");
+    assert!(waits.iter().all(|longest| *longest < 5 * SECOND), "{waits:?}");
+}
+
 #[test]
 fn a_bare_quorum_with_a_slow_node_certifies_every_5_s() {
     let longest = longest_wait_of_a_bare_quorum(Duration::ZERO);
@@ -367,7 +376,6 @@ fn a_bare_quorum_with_a_slow_node_certifies_every_5_s() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1901")]
 fn a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk() {
     let longest = longest_wait_of_a_bare_quorum(5 * SECOND);
     assert!(longest < 5 * SECOND, "bug 1901: {longest:?}");
