@@ -10,3 +10,5 @@ Compilers ran beside that sale at idle priority, and may have added to it.
 | No stretch while processors are idle | A container's quota makes a node wait on an idle machine |
 | **Count the waiting for less while they are idle, down to two fifths** | Chosen. It is in the node's shell, so consensus is unchanged |
 
+**Its gain is not shown.** On a quiet machine a median buy under `chaos` took 361, 351 and 346 ms with it (d5387459), and 357, 363 and 355 without (a5714b15). One calm sale's p99 was 436, beside 441 to 444.
+Those were other seeds on another VM, with other changes between them. Beside compilers no processor is idle, so the sale above could not test it. Run both in turn with the pace logged, and remove `spare_cpu.rs` if they do not differ.

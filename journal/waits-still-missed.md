@@ -4,6 +4,8 @@ Each figure is one run with the quick profile, on a machine that others used too
 
 ## Cost: no third to take
 
+On a quiet 32-core EPYC without IFMA, `--scale 1 --cell-kib 5` for 10 s had holds of 8,773 ms and buys of 10,665 (d5387459). `--scale 0.6` had 669 and 1,454 on 26 cores (a5714b15). So such a machine is short by about half.
+
 One subnet at the launch's 7,500 calls a second ran on four cores with IFMA, which is its part of one machine (5a30bc25). Holds took 634 ms. This is its profile in mid-sale.
 
 | Thread | % of all | Largest parts, in % of all |
@@ -24,7 +26,9 @@ What is left is large and dull: a build that is guided by a profile, which suits
 
 ## Overload: the opening
 
-`overload --rate 6000` on those four cores met every limit but one. An accepted call took 4.98 s, against 4. That rate was our guess, and not the drill's search.
+On that quiet machine the drill found R = 23,133 (d5387459), though its host withheld 115 s of CPU in those six minutes. The worst window answered 104% of R, and an accepted call took 3.32 s at most. **It missed only the state's cache, with 525 MiB against 512.**
+
+`overload --rate 6000` on those four cores (5a30bc25) met every limit but one. An accepted call took 4.98 s, against 4. That rate was our guess, and not the drill's search.
 
 | Blocks made in seconds | 0 to 2 | 2 to 8 | 8 to 66 |
 |---|---|---|---|
@@ -47,3 +51,9 @@ In a like opening with logs, the second late block, which starts the limit, was 
 
 So only the onset misses. Rounds last 500 to 950 ms for two seconds, by our reading while dead makers still rank first. But calls wait as long for their blocks in the next two, when rounds are short again.
 We did not find why. The hedges from dead replicas and a window that the long rounds have closed are both candidates.
+
+## A quarter of the launch with `chaos`
+
+d5387459 ran the new seeds 91021 to 91023 on the quiet machine. Holds took 285, **331** and 296 ms (300), and buys **686, 661** and 614 (650). So one seed of three meets the line.
+In two traced sales, most holds of over 255 ms were of three kinds. A failed turn costs a rank delay. An equivocator's round is final after 165 to 275 ms in place of 72. And a mute maker swallows [its turn's calls](hints.md#what-it-costs-and-what-went-wrong).
+The first two are in consensus: try a shorter least rank delay than 75 ms, and a quicker end to a split round. A pace of 42 ms took 24 ms off a calm buy, for a tenth more CPU.
