@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -16,7 +16,7 @@ use super::handover::{ACCEPT_PAUSE, Sender, listen};
 
 /// How long a machine waits for the others to be started.
 const JOINED_WITHIN: Duration = Duration::from_secs(600);
-/// How long it waits for any later step of theirs. The longest is an overloaded network's answering its backlog.
+/// How long it waits for any later step of theirs before the sale. The longest is the ageing of a store.
 const STEP_WITHIN: Duration = Duration::from_secs(900);
 const GREETED_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 type Machine = (Sender, String);
 
 pub(super) enum Barrier {
-    First { others: BTreeMap<Machine, TcpStream>, is_open: bool },
+    First { others: BTreeMap<Machine, TcpStream>, patience: Option<Duration> },
     Other(TcpStream),
 }
 
@@ -40,7 +40,7 @@ impl Barrier {
             let hosts = hosts.chain(gateways).filter(|_| with_hosts);
             Self::First {
                 others: accept_all(plan, drivers.chain(hosts).collect(), deadline)?,
-                is_open: false,
+                patience: None,
             }
         } else {
             let mut socket = loop {
@@ -71,33 +71,47 @@ impl Barrier {
 
     /// Returns the time at which the last machine came, plus the first driver's `margin`.
     ///
-    /// If a machine has failed, the first driver gets an error. Until the sale is open, so do the others once that has given up.
+    /// If a machine has failed or is too late, the first driver gets an error. Until the sale is open, so do the others once that has given up.
     pub(super) fn wait_and_add(&mut self, margin: Duration) -> Result<SystemTime> {
         let mut micros = [0; 8];
         match self {
             Self::Other(socket) => {
                 let answered = socket.write_all(&[0]).and_then(|()| socket.read_exact(&mut micros));
-                answered.context("the first driver has given up")?;
+                // A late answer must not pass for that of the next step.
+                answered
+                    .inspect_err(|_| _ = socket.shutdown(Shutdown::Both))
+                    .context("the first driver has given up")?;
             }
-            Self::First { others, is_open } => {
-                let failed = others.extract_if(.., |_, socket| socket.read_exact(&mut [0]).is_err());
+            Self::First { others, patience } => {
+                let deadline = Instant::now() + patience.unwrap_or(STEP_WITHIN);
+                let comes = |socket: &mut TcpStream| {
+                    let left =
+                        deadline.saturating_duration_since(Instant::now()).max(Duration::from_millis(1));
+                    socket.set_read_timeout(Some(left)).and_then(|()| socket.read_exact(&mut [0])).is_ok()
+                };
+                let failed = others.extract_if(.., |_, socket| !comes(socket));
                 let failed = Vec::from_iter(failed.map(|((_, name), _)| name));
                 micros = ((UNIX_EPOCH.elapsed()? + margin).as_micros() as u64).to_le_bytes();
-                if failed.is_empty() || *is_open {
+                if failed.is_empty() || patience.is_some() {
                     others.values_mut().for_each(|socket| _ = socket.write_all(&micros));
                 }
-                ensure!(failed.is_empty(), "{failed:?} failed");
+                ensure!(failed.is_empty(), "{failed:?} failed, or came too late");
             }
         }
         Ok(UNIX_EPOCH + Duration::from_micros(u64::from_le_bytes(micros)))
     }
 
-    /// The sale has its time, which is all that hosts wait for.
-    pub(super) fn open(&mut self) {
-        if let Self::First { others, is_open } = self {
-            *is_open = true;
-            others.retain(|(sender, _), _| *sender == Sender::Driver);
+    /// The sale has its time, which is all that hosts wait for. From now on the first driver waits for another no longer than `patience`,
+    /// and the others for it twice as long.
+    pub(super) fn open(&mut self, patience: Duration) -> Result<()> {
+        match self {
+            Self::First { others, patience: own } => {
+                *own = Some(patience);
+                others.retain(|(sender, _), _| *sender == Sender::Driver);
+            }
+            Self::Other(socket) => socket.set_read_timeout(Some(2 * patience))?,
         }
+        Ok(())
     }
 
     /// For the first driver. Whether that one has come to every step so far.
@@ -128,9 +142,34 @@ fn accept_all(
             && network == plan.folder.network().id
             && missing.remove(&machine)
         {
-            socket.set_read_timeout(Some(STEP_WITHIN))?;
             others.insert(machine, socket);
         }
     }
     Ok(others)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_driver_that_never_comes_to_rest_is_named_and_left_behind() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let pair =
+            || (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0);
+        let ((_silent, to_silent), (mut prompt, to_prompt)) = (pair(), pair());
+        prompt.write_all(&[0]).unwrap();
+        to_prompt.peek(&mut [0]).unwrap();
+        let others = [("late", to_silent), ("prompt", to_prompt)]
+            .map(|(name, it)| ((Sender::Driver, name.into()), it));
+        let mut first = Barrier::First { others: others.into(), patience: None };
+        first.open(Duration::from_millis(50)).unwrap();
+
+        assert_eq!(first.wait().unwrap_err().to_string(), r#"["late"] failed, or came too late"#);
+
+        prompt.read_exact(&mut [0; 8]).unwrap();
+        assert!(first.has_driver("prompt") && !first.has_driver("late"));
+    }
 }

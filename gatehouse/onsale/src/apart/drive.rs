@@ -17,6 +17,8 @@ use crate::{Report, Script, Shop};
 
 /// Hosts offer their bills every second, so one that is silent for this long is gone. They also send their logs meanwhile.
 const HOSTS_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the first driver waits for the others once it is at rest, and again after its final reads. All the machines stand idle meanwhile.
+const STRAGGLERS_WITHIN: Duration = Duration::from_secs(60);
 /// From when all are ready until the sale opens. The nodes finish what the layout left them to do, and the drivers connect.
 const SETTLING: Duration = Duration::from_secs(8);
 
@@ -64,7 +66,7 @@ pub fn drive(
     let buyers = plan.terms.buyers.as_ref().map(start_buyers).transpose()?;
     let agreed = barrier.wait_and_add(SETTLING + buyers.as_ref().map_or(Duration::ZERO, Buyers::warm_up))?;
     let start = start.unwrap_or(agreed);
-    barrier.open();
+    barrier.open(STRAGGLERS_WITHIN)?;
     progress.clear();
     eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
 
