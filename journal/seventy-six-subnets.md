@@ -1,5 +1,7 @@
 # Seventy-six subnets
 
+[The run of 988 nodes](#the-run-of-988-nodes) is at the end, and missed.
+
 **The problem.** The line Growth asks that 76 subnets keep 80% of the throughput of each, with the same cores for a node. [The one attempt](earlier-benchmarks.md#988-nodes-on-separate-machines) had too few drivers.
 Waits are in ms, and are the p99 of the worst window.
 
@@ -29,7 +31,7 @@ One machine has a thirtieth of those cores. The smallest cluster has 124 hosts o
 
 ### Only half was answered
 
-The 8 subnets ran on 683cf296, with the seeds 64111 to 64114, on two sets of machines. [The benchmarks](../docs/benchmarks.md#growth) have the options. Every record passed.
+The 8 subnets ran on 683cf296, with the seeds 64111 to 64114, on two sets of machines. The options were `--even --cell-kib 1 --users 800000 --seconds 15`, driven with `--linger-ms 20`. Every record passed.
 
 | Set | Calls/s each | hold | buy | Yardsticks a call | The median host was busy | Most steal at a host |
 |---|---|---|---|---|---|---|
@@ -96,3 +98,54 @@ Eight subnets played the same 20 s in turn on 19 other VMs, which were slower. E
 A lower priority for the clients' thread gained about a tenth, which is close to the noise, and that thread now also carries [hints](hints.md). We left it.
 
 **Timing the VMs beforehand does not find the slow ones.** One that lost nothing during 5 s of arithmetic lost 34% during a sale. We suspect the faults of new pages, which the VM's host must serve: zeroing and mapping them is 7% of a host's samples.
+
+## The run of 988 nodes
+
+**Growth is missed: no rate is shown to meet the row among 76 subnets.** 988 nodes ran on 124 VMs of 8 cores, with standard cells, `--even`, and the quick profile. Each row is one run.
+Many of these VMs had no AVX-512, so a signature took 22 µs in a batch, where the rehearsal's took 5.
+
+| Subnets | Offered calls/s | Drivers | Answered | Look: median; worst p99 | Hold | Buy | Record |
+|---|---|---|---|---|---|---|---|
+| 76, for 60 s | 1,000,000 | 52 | about 59% | | | | **lost** |
+| 76, with chaos | 1,000,000 | | **never ran** | | | | |
+| 76, for 20 s | 300,000 | 24 | 288,164 | 191; 2,235 | 558; 2,352 | 1,171; 2,684 | passed, with 18 million events |
+| 8, on 13 of those hosts | 31,600, the same for each | 9 | 31,142 | 39; 77 | 247; 358 | 576; 756 | passed |
+
+### A million
+
+It was overloaded from its first seconds. All that we have is 13 drivers' lines of progress, which show one second in five: each answered 10,300 to 12,300 of its 19,200 calls a second, and 27,000 to 30,000 of its 38,500 reads. Their backlogs were answered by second 125.
+One host was 89% busy: execution 27%, verifiers 15, clients 15, voting 11, the VM's tunnel 10, checkpoints 7. Reads fell behind too, so we cannot say how much of the miss was the drivers'.
+
+**Then we lost the record.** Those drivers were at rest, and waited 190 s for some other, until the run's time was up. Its machine's files were not fetched, so we do not know whether it was slow, stuck or gone.
+The barrier would have waited 15 minutes, and named nobody. That wasted about 100 of the run's 276 core-hours, and the sale with chaos. We had rehearsed a driver that fails, but not one that hangs. The wait is now a minute, and the first driver names who is late.
+Drawing the trace also took 86 s on these VMs, against 17 for the layout.
+
+### 300,000
+
+**The plan had too few drivers.** We chose 24 by their events, but most of a driver's cost among 76 subnets is fixed: it checks every subnet's certificates, about 900 a second. Each used 4.1 cores for 37,500 events a second, where one of eight subnets used 1.0 for 10,500.
+From a block's certificate to a verified reply took 156 ms for a typical hold, and 2,053 for the slowest 1%. Looks on the best drivers had a p99 of 700, and on the worst 4,561. We have no profile of a driver, so the VMs' tunnels may share the blame.
+
+The nodes' own part is not spoiled by that:
+
+| | 8 subnets | 76 | Aim |
+|---|---|---|---|
+| yardsticks a call | 2.75 | 3.26, or **19% more** | 15% |
+| a node's verifiers, in % of a core | 4.1 | 8.8 | |
+| its state's thread; its voting thread | 9.6; 17.9 | 10.8; 16.9 | |
+| a round: median; p99 | 63; 95 | 81; 283 | |
+| a median block is certified after | 122 | 171 | |
+| a typical buy's two crossings | 147 | 344 | |
+| a typical buy, without its reply | 569 | 1,041, or **472 more** | 50 more |
+
+The cost counts answers within the 20 s, which flatters the 8 subnets by 3%, and the 76 saved CPU by their longer rounds. Nearly all that is added is the check of endorsements: 675 signatures a block, of which each node checks 5 in 13.
+Waits were worst in the first seconds, when 37,000 links between subnets were being opened. A median hold fell from 939 ms to about 420 by second 9.
+
+## What stands in the way
+
+1. **A node's CPU.** At 13,158 calls a second, even 8 subnets fill four fifths of their hosts and miss the row. About 40 µs a call would have to become 28, by our estimate, and [execution](execution-cost.md) is the largest part.
+2. **Endorsements,** on processors without AVX-512. They doubled the verifiers' work at 300,000 calls a second. Slices that carriers take in every second block would halve it, for half a round of each crossing.
+3. **The driver's pairings.** Checking many subnets' certificates together needs one Miller loop for each, where it now takes two and a final exponentiation. Until then, take 50 drivers at any rate, and profile one.
+4. **Links that open with the sale.** Nodes could dial their partners when they start. We have not separated that from the drivers' own start.
+5. **The trace,** which every driver draws whole on one core.
+
+A next run should begin at 150,000 calls a second and climb, so that an overload comes last.
