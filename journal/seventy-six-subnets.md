@@ -113,7 +113,7 @@ Many of these VMs had no AVX-512, so a signature took 22 µs in a batch, where t
 
 ### A million
 
-It was overloaded from its first seconds. All that we have is 13 drivers' lines of progress, which show one second in five: each answered 10,300 to 12,300 of its 19,200 calls a second, and 27,000 to 30,000 of its 38,500 reads. Their backlogs were answered by second 125.
+It was overloaded from its first seconds. All that we have is 13 drivers' lines of progress: each answered 10,300 to 12,300 of its 19,200 calls a second, and 27,000 to 30,000 of its 38,500 reads. Their backlogs were answered by second 125.
 One host was 89% busy: execution 27%, verifiers 15, clients 15, voting 11, the VM's tunnel 10, checkpoints 7. Reads fell behind too, so we cannot say how much of the miss was the drivers'.
 
 **Then we lost the record.** Those drivers were at rest, and waited 190 s for some other, until the run's time was up. Its machine's files were not fetched, so we do not know whether it was slow, stuck or gone.
@@ -122,7 +122,7 @@ Drawing the trace also took 86 s on these VMs, against 17 for the layout.
 
 ### 300,000
 
-**The plan had too few drivers.** We chose 24 by their events, but most of a driver's cost among 76 subnets is fixed: it checks every subnet's certificates, about 900 a second. Each used 4.1 cores for 37,500 events a second, where one of eight subnets used 1.0 for 10,500.
+**The plan had too few drivers.** We chose 24 by their events, but by our estimate half of a driver's cost among 76 subnets is fixed: it checks every subnet's certificates, about 900 a second. Each used 4.1 cores for 37,500 events a second, where one of eight subnets used 1.0 for 10,500.
 From a block's certificate to a verified reply took 156 ms for a typical hold, and 2,053 for the slowest 1%. Looks on the best drivers had a p99 of 700, and on the worst 4,561. We have no profile of a driver, so the VMs' tunnels may share the blame.
 
 The nodes' own part is not spoiled by that:
