@@ -57,10 +57,27 @@ That build was **no better at coming back, and its holds were worse** in the run
 | The same with `chaos` | no certificate for 97 s, which the checker reports under P7 | A slow machine was still 600 blocks behind in the ageing when the sale began, so five nodes were faulty |
 | 13 nodes, 1.6 GB, 300 Mbit/s, the world's sites above TCP | 1,760 to 2,693 by site (1,250) | All were answered. It was 24 s with the old layout |
 
+**The same sales again, with findings 1 to 5.** The machines lost 11 to 16% of their CPU on average, and the worst 40%. The cache of 256 MiB peaked at 365 to 482 on all 26 nodes, where it had reached 2,394. **The waits were no better.**
+
+| Sale | Holds' worst p99, ms | What happened |
+|---|---|---|
+| The wipe | 3,173 | The replay ran at two thirds of the sale's speed or a little more, on a machine that lost 18% of its CPU. So it lost its trial, and **paused 29 s for a second download that was then given up.** The node never served |
+| 4 nodes, 300 s | | It collapsed, with 780,000 events waiting, and was stopped |
+| 13 nodes | 22,018 | The restart took 3.3 s. The three slowest machines took 430 to 1,060 µs a message. One had still been ageing its store as the sale opened |
+| With `chaos` | no certificate for 12 s, and then for 77 (P7) | A machine that lost 34% of its CPU was last in every block, at 840 µs a message. We take it to have been a fifth faulty node, and did not prove that |
+
 **One node, with findings 1 to 5,** 1.6 GB and not aged, on four cores of a busy machine, once: holds took 245 ms in the worst window of 60 s. 5a30bc25 had taken 581 there, in a run of 100 s.
+
+**Four nodes on one disk, with all six,** aged, with the first table's faults, on a busy machine, once. **It missed by far:** 6,012 calls a second were answered, holds took 11.7 s, and the node served after 27.9 s.
+Blocks took 74 to 97% of the time while the state's thread ran for 24 to 33% of it, so they waited for the disk, from which each node took 15,000 to 23,000 records a second.
+No node fetched a snapshot, the cache of the two that we read stayed under 200 MiB, and no promise was broken. Once the others were idle, the replay ran 13,400 calls a second. With its files in the page cache, an earlier build's had run 19,000 to 23,000.
 
 ## What stands in the way
 
+- **Four aged nodes need more reads than one disk gives,** so `cold-state --nodes 4` and `thin-links`' `cold` cannot pass on such a disk until a call reads less.
+- **A node has too little headroom for a slow machine.** In the small world its state's thread takes 45 to 55 µs a call and its dry runs 75 to 100, on a sound machine. One that loses a third of its CPU cannot keep up, and such a node has no way back.
+- **A second download has never paid on cold state.** It was given up in both wipes. Until fetching changes is cheaper, a node that has the blocks should probably not try it, or at least not pause for it.
+- **Blocks still waited for 1,100 to 2,200 records a second** in that last run, and for up to 4,200 in its replay. Their waits for dry runs may have run out. Or a block's use of a row ends the next block's reservation of it too. We did not find which.
 - **The small world has no cache.** Of 128 MiB the index takes 74 or more, and unsaved nodes with what they pin take the rest. So a call reads 1.0 live row, 0.4 account, 0.3 to 0.45 nonce, and 0.7 rows that are hot.
   Sparing the main queue while the write buffer explained the excess changed nothing (16,400 reads a second with and without), and broke bug 713's bound. It was removed.
 - **A block of 375 calls runs on one thread,** since it has too little gas for two groups. Taking records in, hashing and evicting are on that thread too.
