@@ -27,7 +27,7 @@ which four nodes fill, so part of this needs a machine for each node: does the a
 | Option | Verdict |
 |---|---|
 | Fetch if a replay would not overtake within 5 s, by the last blocks' times | The first blocks after a start are slow, so it always fetched. Tried |
-| The same after a trial of 2 s, if the state outgrows memory | It still fetched in three runs of three. Tried |
+| The same after a trial of 2 s, if the state outgrows memory | It still fetched in three runs of three. Tried in 27aa7497 |
 | On such a state, never within 20 s of the subnet | A full subnet whose blocks only compute needs the download, and it is cheap there: `a_wiped_node_of_a_busy_subnet_with_320_mb…` failed |
 | **The same, only if blocks read a record for each 80,000 gas. Further back, fetch if 10 s of replay stay under 1.5 times the subnet's speed** | Chosen, as rule `snapshot.cold`. The replay then pauses for half of the gap, since a race slowed both |
 | Send changed rows in place of pages | The node would still read and hash each page, which is most of a replay's cost. Not built |
@@ -79,7 +79,7 @@ No node fetched a snapshot, the cache of the two that we read stayed under 200 M
 - **A second download has never paid on cold state.** It was given up in both wipes. Until fetching changes is cheaper, a node that has the blocks should probably not try it, or at least not pause for it.
 - **Blocks still waited for 1,100 to 2,200 records a second** in that last run, and for up to 4,200 in its replay. Their waits for dry runs may have run out. Or a block's use of a row ends the next block's reservation of it too. We did not find which.
 - **The small world has no cache.** Of 128 MiB the index takes 74 or more, and unsaved nodes with what they pin take the rest. So a call reads 1.0 live row, 0.4 account, 0.3 to 0.45 nonce, and 0.7 rows that are hot.
-  Sparing the main queue while the write buffer explained the excess changed nothing (16,400 reads a second with and without), and broke bug 713's bound. It was removed.
+  Sparing the main queue while the write buffer explained the excess changed nothing (16,400 reads a second with and without), and broke bug 713's bound. It is kept in 486709b4.
 - **A block of 375 calls runs on one thread,** since it has too little gas for two groups. Taking records in, hashing and evicting are on that thread too.
 - **Calls that read many rows each are not prefetched,** since a dry run has 200,000 gas. Those that age a store waited for 30,000 to 55,000 records a second, and left slow machines behind.
 - **A sale on separate machines does not wait until every node is current.** It should, before it opens.
