@@ -66,6 +66,10 @@ pub(crate) struct Arena {
     pub(crate) leaves_swept_bytes: usize,
     /// How many steps the sweep has taken since memory was last within the budget.
     pub(crate) steps_over_budget: usize,
+    /// The excess that was left after a whole lap in which reservations were void, or any less since.
+    pub(crate) unreserved_excess_bytes: usize,
+    /// The steps of such a lap so far.
+    pub(crate) void_steps: usize,
 }
 
 impl Default for Arena {
@@ -78,6 +82,8 @@ impl Default for Arena {
             evictable: Evictable::All,
             leaves_swept_bytes: 0,
             steps_over_budget: 0,
+            unreserved_excess_bytes: 0,
+            void_steps: 0,
             fresh: Vec::new(),
             trimming: Trimming::default(),
             path_top: None,

@@ -189,8 +189,9 @@ impl Arena {
     /// Whether to take in what a reader has loaded. During a block not all of it could be evicted again, and on a slow disk a
     /// block can last long.
     pub(crate) fn has_room_for_loads(&self, mark: Mark) -> bool {
-        let excess_bytes_max = if mark.is_reservation() { RESERVED_BYTES_MAX } else { self.slack_bytes() };
-        self.evictable == Evictable::All || self.excess_bytes() <= excess_bytes_max
+        self.evictable == Evictable::All
+            || self.excess_bytes() <= self.slack_bytes()
+            || (mark.is_reservation() && self.reserved_excess_bytes() <= RESERVED_BYTES_MAX)
     }
 
     /// What the index leaves of the budget for nodes.

@@ -27,7 +27,7 @@ const INNER_LEVELS_MAX: usize = 128;
 const LOOKAHEAD: usize = 16;
 /// A reservation that no block has used lapses after so many versions.
 const RESERVED_VERSIONS: u8 = 16;
-/// Nobody pays for reservations, so all are void while memory is this far over the budget.
+/// Nobody pays for reservations, so all are void while they may be keeping memory this far over the budget.
 pub(crate) const RESERVED_BYTES_MAX: usize = 128 << 20;
 
 /// Why a leaf should stay in memory.
@@ -74,6 +74,7 @@ impl Arena {
         }
         if self.excess_bytes() == 0 {
             (self.unswept_bytes, self.leaves_swept_bytes, self.steps_over_budget) = (0, 0, 0);
+            (self.unreserved_excess_bytes, self.void_steps) = (0, 0);
             return;
         }
         let grown_bytes = match self.evictable {
@@ -91,9 +92,21 @@ impl Arena {
         let is_crowded =
             self.charged_unsaved_bytes() > self.room_bytes() || self.steps_over_budget > two_laps;
         let steps = grown_bytes.div_ceil(if is_crowded { SLOW_STEP_BYTES } else { STEP_BYTES }).min(two_laps);
-        self.sweep(steps);
+        let are_reservations_void = self.reserved_excess_bytes() >= RESERVED_BYTES_MAX;
+        let steps = self.sweep(steps, (!are_reservations_void).then_some(self.newest));
         self.steps_over_budget = if self.excess_bytes() == 0 { 0 } else { self.steps_over_budget + steps };
         self.reclaim();
+        let is_void_step = are_reservations_void && self.evictable == Evictable::All;
+        self.void_steps += if is_void_step { steps } else { 0 };
+        if self.void_steps >= self.queues.len() || self.excess_bytes() < self.unreserved_excess_bytes {
+            (self.unreserved_excess_bytes, self.void_steps) = (self.excess_bytes(), 0);
+        }
+    }
+
+    /// The most of the excess that reservations may be causing. Were they void for an excess of another cause, each block would
+    /// wait for its rows one by one, and a node that is short of memory would never catch up.
+    pub(crate) fn reserved_excess_bytes(&self) -> usize {
+        self.excess_bytes().saturating_sub(self.unreserved_excess_bytes)
     }
 
     /// A path is loaded from its top, and must be evicted from its end.
@@ -134,19 +147,27 @@ impl Arena {
         ({ self[id].ticket } == ticket && self.is_candidate(id)).then_some(id)
     }
 
-    fn sweep(&mut self, mut steps: usize) {
-        let newest = (self.excess_bytes() < RESERVED_BYTES_MAX).then_some(self.newest);
+    /// Returns how many nodes it has passed in vain.
+    fn sweep(&mut self, mut steps: usize, newest: Option<VersionNumber>) -> usize {
+        // The nodes in the write buffer pin about as much again, which goes with the next checkpoint. If that emptied the main
+        // queue each time, a small cache would never hold the rows that most calls use.
+        let passing_bytes = self.unsaved_bytes.min(self.write_buffer_bytes);
+        let mut passed = 0;
         while steps > 0 && self.excess_bytes() > 0 && self.queues.len() > 0 {
-            self.path_top = None;
             let queue = self.queues.next_to_evict_from(self.excess_bytes() > self.slack_bytes());
+            if queue == Queue::Main && self.excess_bytes() <= passing_bytes {
+                break;
+            }
+            self.path_top = None;
             let Some(id) = self.pop(queue) else { continue };
             if self.evict_if_unused(id, newest) {
                 steps = (steps + EVICTION_STEPS).min(2 * self.queues.len());
             } else {
                 self[id].ticket = self.queues.push(Queue::Main, id);
-                steps -= 1;
+                (steps, passed) = (steps - 1, passed + 1);
             }
         }
+        passed
     }
 
     /// Evicts a stored node, if it may go and nothing that would go with it has a mark, and returns whether it did.

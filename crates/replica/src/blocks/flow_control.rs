@@ -369,11 +369,6 @@ impl FlowControl {
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
     }
 
-    /// Rule `snapshot.cold`. How long executing up to `height` will take, if the blocks are like the last few.
-    pub(crate) fn replay_time(&self, height: Height, store: &BlockStore) -> Duration {
-        self.block_time.saturating_mul(height.above(store.executed_height()).try_into().unwrap_or(u32::MAX))
-    }
-
     /// Rule `snapshot.when`. What executing up to `height` will cost, if the blocks are like the last few. It is the
     /// measure by which checkpoints fall due, so a node's own log is seldom worth a download.
     pub(crate) fn gas_to_reach(&self, height: Height, store: &BlockStore) -> u64 {

@@ -34,7 +34,9 @@ const URGENT_REPLAY_GAS_MAX: u64 = 1_000_000_000;
 /// Rule `snapshot.when`. A replay pauses for a download for at most this long, since its cost is only an estimate.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
 /// Rule `snapshot.cold`. A replay begins with empty caches, so its speed is known only after this long.
-const REPLAY_TRIAL: Duration = Duration::from_secs(5);
+const REPLAY_TRIAL: Duration = Duration::from_secs(10);
+/// The longest pause of a replay that is too slow then.
+const COLD_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// Peers need not keep blocks that are older than this.
 const HISTORY: Duration = PIN_SPAN.saturating_mul(PINS_MAX as u32 + 1);
 
@@ -69,10 +71,10 @@ pub(crate) struct CatchUp {
     target_heights: u64,
     /// Rule `snapshot.gains`. Whether a snapshot has been adopted since the replica was last current. It has kept the blocks after that.
     has_fetched: bool,
-    /// Rule `snapshot.cold`. Whether blocks are costly for the rows that they read from the disk, and since when their replay has been
-    /// under way.
+    /// Rule `snapshot.cold`. Whether blocks are costly for the rows that they read from the disk.
     pub(crate) is_disk_bound: bool,
-    replaying_since: Option<Time>,
+    /// When the replica found itself behind or adopted a state, and the time of its state then.
+    replay_began: Option<(Time, Time)>,
     /// Rule `snapshot.when`. Once execution has won a race, only a snapshot that is further ahead than this is worth fetching.
     lead_min: Option<Duration>,
     /// Rule `snapshot.when`. When the replay's pause began, and its length. There is only one until a state is adopted or the replica is
@@ -112,7 +114,7 @@ impl CatchUp {
             target_heights: 0,
             has_fetched: false,
             is_disk_bound: false,
-            replaying_since: None,
+            replay_began: None,
             lead_min: None,
             pause: None,
             needed: None,
@@ -152,7 +154,7 @@ impl CatchUp {
 
     /// The replica has adopted a state, by whatever means.
     pub(crate) fn finished(&mut self, is_snapshot: bool) {
-        (self.has_fetched, self.replaying_since) = (is_snapshot, None);
+        (self.has_fetched, self.replay_began) = (is_snapshot, None);
         (self.target, self.chosen, self.pause, self.needed) = (None, None, None, None);
         // A later snapshot may be worth fetching too, so the offers are looked at again at once.
         self.ask_at = self.ask_at - OFFER_INTERVAL;
@@ -172,7 +174,14 @@ impl CatchUp {
     fn review_pause(&mut self, now: Time, store: &BlockStore, flow: &FlowControl) {
         let gas = flow.gas_to_reach(self.target(), store).saturating_sub(URGENT_REPLAY_GAS_MAX);
         if gas > 0 && self.has_honest_source() {
-            self.pause.get_or_insert((now, Duration::ZERO)).1 = Duration::from_nanos(gas / 2).min(PAUSE_MAX);
+            // Rule `snapshot.cold`. A replay that has lost its trial must not keep the disk and the state's thread from the download.
+            let has_lost =
+                self.is_disk_bound && self.target_lead > HISTORY && self.is_replay_slow(now, store);
+            self.pause.get_or_insert((now, Duration::ZERO)).1 = if has_lost {
+                (self.target_lead / 2).min(COLD_PAUSE_MAX)
+            } else {
+                Duration::from_nanos(gas / 2).min(PAUSE_MAX)
+            };
         }
     }
 
@@ -207,15 +216,15 @@ impl CatchUp {
 
     /// Rule `snapshot.cold`. To be called while the replica is not current. Returns true once, if the peers should get a new chance
     /// to send blocks: the wait so far may have been the replica's own pause.
-    pub(crate) fn begin_replay(&mut self, now: Time) -> bool {
-        let is_first = self.replaying_since.is_none();
-        self.replaying_since.get_or_insert(now);
+    pub(crate) fn begin_replay(&mut self, now: Time, store: &BlockStore) -> bool {
+        let is_first = self.replay_began.is_none();
+        self.replay_began.get_or_insert((now, store.executed_time()));
         is_first && self.is_disk_bound
     }
 
     pub(crate) fn caught_up(&mut self) {
         (self.turns, self.lead_min, self.pause, self.has_fetched) = (0, None, None, false);
-        self.replaying_since = None;
+        self.replay_began = None;
     }
 
     pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
@@ -435,7 +444,7 @@ impl CatchUp {
             let saves_replay = flow.gas_to_reach(offer.header.height, store) > replay_gas_max
                 && self.sources(offer).len() > self.faults;
             let is_far = offer.header.time.since(store.executed_time()) > self.lead_min.unwrap_or(HISTORY);
-            let is_quicker = (is_far || saves_replay) && !self.prefers_replay(now, offer, store, flow);
+            let is_quicker = (is_far || saves_replay) && !self.prefers_replay(now, offer, store);
             offer.header.height > store.executed_height()
                 && Some(offer.header.height) >= self.needed
                 && (is_stalled || is_quicker || Some(**offer) == current)
@@ -452,12 +461,16 @@ impl CatchUp {
     }
 
     /// Rule `snapshot.cold`. On a state that lies on the disk, fetching what such blocks have changed takes as many reads as
-    /// executing them, at both ends. It cannot beat a short replay, or one at two and a half times the subnet's speed.
-    fn prefers_replay(&self, now: Time, offer: &Certificate, store: &BlockStore, flow: &FlowControl) -> bool {
-        let lead = offer.header.time.since(store.executed_time());
-        let is_on_trial = self.replaying_since.is_none_or(|since| now.since(since) < REPLAY_TRIAL);
-        let is_quick = flow.replay_time(offer.header.height, store) <= lead * 2 / 5;
-        self.is_disk_bound && !self.is_urgent() && (lead <= HISTORY || is_on_trial || is_quick)
+    /// executing them, at both ends. It cannot beat a short replay, or one at one and a half times the subnet's speed.
+    fn prefers_replay(&self, now: Time, offer: &Certificate, store: &BlockStore) -> bool {
+        let is_near = offer.header.time.since(store.executed_time()) <= HISTORY;
+        self.is_disk_bound && !self.is_urgent() && (is_near || !self.is_replay_slow(now, store))
+    }
+
+    fn is_replay_slow(&self, now: Time, store: &BlockStore) -> bool {
+        self.replay_began.is_some_and(|(at, from)| {
+            now.since(at) >= REPLAY_TRIAL && store.executed_time().since(from) < now.since(at) * 3 / 2
+        })
     }
 
     fn turn_to(&mut self, now: Time, certificate: Certificate, store: &BlockStore, out: &mut Outbox) {

@@ -65,7 +65,7 @@ impl Replica {
 
     /// To be called while the replica is not current.
     pub(super) fn run_catch_up(&mut self, now: Time) {
-        if self.catch_up.begin_replay(now) {
+        if self.catch_up.begin_replay(now, &self.store) {
             self.flow.forget_waits(now);
         }
         self.retention.retry_damage(now, &mut self.out);

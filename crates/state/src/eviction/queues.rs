@@ -11,7 +11,7 @@ const MAIN_PER_TRIAL: usize = 4;
 /// One evicted page is remembered for so much of the budget. That is about as many as the cache holds.
 const BUDGET_BYTES_PER_GHOST: usize = 2 << 10;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Queue {
     Trial = 0,
     Main = 1,
