@@ -1,7 +1,6 @@
 //! Reads that are put off, so that one thread can make those of many tasks together.
 
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::{File, ReadAt, read_many};
@@ -37,45 +36,51 @@ impl Extent {
     }
 }
 
+enum Found<'a> {
+    Bytes(&'a [u8]),
+    Deferred,
+    /// The caller must make the read itself. If its fetch failed, it gets the error that way.
+    Direct,
+}
+
+impl Reads {
+    fn find_or_note(&mut self, file: &Arc<dyn File>, offset: u64, length: usize) -> Found<'_> {
+        match self.extents.iter().position(|it| it.get(file, offset, length).is_some()) {
+            Some(index) if self.extents[index].is_read => {
+                self.extents[index].get(file, offset, length).map_or(Found::Direct, Found::Bytes)
+            }
+            _ if self.has_stopped => Found::Direct,
+            Some(index) if index < self.fetched => Found::Direct,
+            None if self.bytes < BYTES_MAX => {
+                self.bytes += length;
+                self.extents.push(Extent { file: file.clone(), offset, bytes: vec![0; length], is_read: false });
+                Found::Deferred
+            }
+            _ => Found::Deferred,
+        }
+    }
+}
+
 impl Deferred {
     /// As [`File::read_at`], but bytes that have not been fetched are noted, and give [`io::ErrorKind::WouldBlock`].
     pub fn read_at(&self, file: &Arc<dyn File>, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_within(file, offset..offset.saturating_add(buffer.len() as u64), offset, buffer)
+        let mut reads = self.lock();
+        match reads.find_or_note(file, offset, buffer.len()) {
+            Found::Bytes(bytes) => {
+                buffer.copy_from_slice(bytes);
+                Ok(())
+            }
+            Found::Deferred => Err(io::ErrorKind::WouldBlock.into()),
+            Found::Direct => {
+                drop(reads);
+                file.read_at(offset, buffer)
+            }
+        }
     }
 
-    /// The same, but what is noted is all of `extent`, whose other bytes may be needed next.
-    pub fn read_within(
-        &self,
-        file: &Arc<dyn File>,
-        extent: Range<u64>,
-        offset: u64,
-        buffer: &mut [u8],
-    ) -> io::Result<()> {
-        let mut reads = self.lock();
-        let mut extents = reads.extents.iter().enumerate();
-        match extents.find_map(|(index, it)| Some((index, it.is_read, it.get(file, offset, buffer.len())?))) {
-            Some((_, true, bytes)) => {
-                buffer.copy_from_slice(bytes);
-                return Ok(());
-            }
-            _ if reads.has_stopped => {}
-            // Its fetch failed. The caller gets the error of a read of its own, which may be smaller.
-            Some((index, ..)) if index < reads.fetched => {}
-            None if reads.bytes < BYTES_MAX => {
-                let bytes = vec![0; (extent.end - extent.start) as usize];
-                reads.bytes += bytes.len();
-                reads.extents.push(Extent {
-                    file: file.clone(),
-                    offset: extent.start,
-                    bytes,
-                    is_read: false,
-                });
-                return Err(io::ErrorKind::WouldBlock.into());
-            }
-            _ => return Err(io::ErrorKind::WouldBlock.into()),
-        }
-        drop(reads);
-        file.read_at(offset, buffer)
+    /// Whether that read would give [`io::ErrorKind::WouldBlock`]. It is noted all the same.
+    pub fn defers(&self, file: &Arc<dyn File>, offset: u64, length: usize) -> bool {
+        matches!(self.lock().find_or_note(file, offset, length), Found::Deferred)
     }
 
     /// From now on a read waits for the disk. It is for a task that needs too many runs, or too many bytes.

@@ -12,12 +12,12 @@ use std::collections::{BTreeMap, VecDeque};
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::{Caller, CellId, Failure, Height, SignedCall, SubnetId, Time};
-use tess_routing::{Body, Message};
-use tess_state::Version;
+use tess_routing::{Answer, Body, Message};
+use tess_state::{PathPrefetcher, Version};
 
 use self::rows::Rows;
 use crate::runner::borrow;
-use crate::sandbox::{Access, Ending, Entry, Host, Invocation, Outgoing, Sandbox, Timer};
+use crate::sandbox::{Access, Continuation, Ending, Entry, Host, Invocation, Outgoing, Sandbox, Timer};
 
 /// The calls of one [`DryRun`] share this much for each of them. A usual call takes an eighth of it, and is run two or three times.
 const CALL_GAS: u64 = 200_000;
@@ -27,7 +27,8 @@ const MESSAGE_GAS: u64 = 5_000;
 const INSTANCE_BYTES_MAX: usize = 8 << 20;
 const MODULES_MAX: usize = 8;
 
-/// A few calls or messages whose rows are being loaded, with those of the calls that they would make within their subnet.
+/// A few calls or messages whose rows are being loaded, with those of the calls that they would make within their subnet, and of
+/// the answers to those.
 pub struct DryRun {
     /// Absent only while a handler runs.
     host: Option<Box<DryHost>>,
@@ -36,18 +37,25 @@ pub struct DryRun {
     /// The time and height that handlers see.
     clock: (Time, Height),
     gas_left: u64,
+    has_begun: bool,
 }
 
 enum Step {
     Call(SignedCall),
     Message(Message),
     /// A handler's call to another cell, with its sender.
-    Sent(CellId, Outgoing),
+    Sent(CellId, Outgoing, Returns),
+    /// The answer to that, with its sender. It goes to the last of the returns.
+    Answer(CellId, Answer, Returns),
 }
+
+/// The cells that wait for an answer, and their handlers for it. The innermost is last.
+type Returns = Vec<(CellId, Continuation)>;
 
 /// Advances dry runs, on one thread at a time.
 pub struct DryRunner {
     sandbox: Sandbox<Box<DryHost>>,
+    prefetcher: PathPrefetcher,
 }
 
 /// Reads a version, and keeps a handler's changes only until it ends.
@@ -59,6 +67,8 @@ struct DryHost {
     /// The calls that the handler has made to other cells of this subnet.
     sent: Vec<Outgoing>,
     found: (Vec<u8>, Vec<u8>),
+    /// The last key that was used, with its cell's prefix.
+    key: Vec<u8>,
 }
 
 impl DryRun {
@@ -73,11 +83,11 @@ impl DryRun {
 
     fn new(version: Version, time: Time, steps: VecDeque<Step>) -> Self {
         let (clock, gas_left) = ((time, Height(version.height() + 1)), CALL_GAS * steps.len() as u64);
-        let (changes, sent, found) = Default::default();
+        let (changes, sent, found, key) = Default::default();
         let host = steps.front().map(|step| {
-            Box::new(DryHost { rows: Rows::new(version), cell: step.cell(), changes, sent, found })
+            Box::new(DryHost { rows: Rows::new(version), cell: step.cell(), changes, sent, found, key })
         });
-        Self { host, steps, clock, gas_left }
+        Self { host, steps, clock, gas_left, has_begun: false }
     }
 
     /// How many records it has taken from the disk.
@@ -90,8 +100,33 @@ impl Step {
     fn cell(&self) -> CellId {
         match self {
             Self::Call(call) => call.cell(),
-            Self::Message(Message { to, .. }) | Self::Sent(_, Outgoing { to, .. }) => *to,
+            Self::Message(Message { to, .. }) | Self::Sent(_, Outgoing { to, .. }, _) => *to,
+            Self::Answer(from, _, returns) => returns.last().map_or(*from, |(cell, _)| *cell),
         }
+    }
+
+    fn sent(from: CellId, mut call: Outgoing, mut returns: Returns) -> Self {
+        returns.extend(call.then.take().map(|then| (from, then)));
+        Self::Sent(from, call, returns)
+    }
+
+    /// The next step of its chain, if that is within the subnet.
+    fn follow(self, ending: Ending) -> Option<Self> {
+        let cell = self.cell();
+        let returns = match self {
+            Self::Call(_) | Self::Message(_) => Vec::new(),
+            Self::Sent(.., returns) => returns,
+            Self::Answer(.., mut returns) => returns.pop().map(|_| returns)?,
+        };
+        let answer = match ending {
+            Ending::Forward(call) => {
+                return (call.to.subnet == cell.subnet).then(|| Self::sent(cell, call, returns));
+            }
+            Ending::Reply(reply) => Answer::Replied(reply),
+            Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) => Answer::Refused(refusal),
+            Ending::Failed(failure) => Answer::Failed(failure),
+        };
+        (!returns.is_empty()).then_some(Self::Answer(cell, answer, returns))
     }
 
     /// Who sends it, to which handler, with what arguments.
@@ -100,7 +135,11 @@ impl Step {
             Self::Call(call) => {
                 Some((Caller::Client(call.sender()), Entry::Call(call.method()), call.args()))
             }
-            Self::Sent(from, call) => Some((Caller::Cell(*from), Entry::Call(&call.method), &call.args)),
+            Self::Sent(from, call, _) => Some((Caller::Cell(*from), Entry::Call(&call.method), &call.args)),
+            Self::Answer(from, answer, returns) => {
+                let (_, Continuation { handler, context }) = returns.last()?;
+                Some((Caller::Cell(*from), Entry::Answer { handler, context, answer: borrow(answer) }, &[]))
+            }
             Self::Message(message) => match &message.body {
                 Body::Call { from, method, args } => Some((Caller::Cell(*from), Entry::Call(method), args)),
                 Body::Answer { from, handler, context, answer } => Some((
@@ -116,7 +155,7 @@ impl Step {
 
 impl Default for DryRunner {
     fn default() -> Self {
-        Self { sandbox: Sandbox::new(None) }
+        Self { sandbox: Sandbox::new(None), prefetcher: PathPrefetcher::default() }
     }
 }
 
@@ -124,46 +163,54 @@ impl DryRunner {
     /// Gets as far as the rows at hand allow, and returns whether the run has ended. If not, its version's
     /// [deferred](Version::deferring) reads must be fetched before the next try.
     pub fn advance(&mut self, run: &mut DryRun) -> bool {
-        let Some(mut host) = run.host.take_if(|host| host.rows.retry()) else { return run.host.is_none() };
+        let Some(mut host) = run.host.take_if(|host| host.rows.retry(&mut self.prefetcher)) else { return run.host.is_none() };
         let mut steps = std::mem::take(&mut run.steps);
+        if !std::mem::replace(&mut run.has_begun, true) {
+            host.rows.version().prefetch(&mut self.prefetcher, |prefetcher| {
+                for step in &steps {
+                    prefetcher.expect([&keys::cell(step.cell())]);
+                    if let Step::Call(call) = step {
+                        prefetcher.expect([&keys::nonce(call.cell(), &call.sender())]);
+                    }
+                }
+            });
+        }
         while let Some(step) = steps.pop_front() {
             if let Step::Call(call) = &step {
                 host.rows.load(&keys::nonce(call.cell(), &call.sender()));
             }
             (host.cell, host.rows.has_misled) = (step.cell(), false);
-            host = self.deliver(run, host, &step);
-            let sent = host.sent.drain(..).map(|call| Step::Sent(step.cell(), call));
+            let (cell, ending);
+            (cell, (host, ending)) = (step.cell(), self.deliver(run, host, &step));
+            let sent = host.sent.drain(..).map(|call| Step::sent(cell, call, Vec::new()));
             if run.gas_left > 0 && host.rows.has_misled {
                 drop(sent);
                 run.steps.push_back(step);
             } else if run.gas_left > 0 {
-                steps.extend(sent);
+                steps.extend(sent.chain(ending.and_then(|ending| step.follow(ending))));
             }
         }
         run.host.insert(host).rows.is_whole()
     }
 
-    fn deliver(&mut self, run: &mut DryRun, mut host: Box<DryHost>, step: &Step) -> Box<DryHost> {
-        let (cell, Some((caller, entry, args))) = (host.cell, step.delivery()) else { return host };
+    fn deliver(&mut self, run: &mut DryRun, mut host: Box<DryHost>, step: &Step) -> (Box<DryHost>, Option<Ending>) {
+        let (cell, Some((caller, entry, args))) = (host.cell, step.delivery()) else { return (host, None) };
         run.gas_left = run.gas_left.saturating_sub(MESSAGE_GAS);
         let row = host.rows.get(&keys::cell(cell));
         let summary = row.and_then(|mut row| borsh::BorshDeserialize::deserialize(&mut row).ok());
-        let Some(CellSummary { seq, module }) = summary else { return host };
+        let Some(CellSummary { seq, module }) = summary else { return (host, None) };
         let has_no_handler = cell.is_manager() || matches!(entry, Entry::Answer { handler: "", .. });
         if has_no_handler || run.gas_left == 0 || !self.prepare(module, &mut run.gas_left) {
-            return host;
+            return (host, None);
         }
         let ((time, height), gas_max) = (run.clock, run.gas_left);
         // The owner's own calls are few, so they are not worth a read of the tenant's row for every call.
         let owner = PublicKey([0; 32]);
         host.changes.clear();
         let invocation = Invocation { entry, args, cell, caller, owner, time, height, seq, gas_max };
-        let (mut host, ran) = self.sandbox.run(module, &invocation, host);
+        let (host, ran) = self.sandbox.run(module, &invocation, host);
         run.gas_left = run.gas_left.saturating_sub(ran.gas);
-        if let Ending::Forward(call) = ran.ending {
-            host.send(call);
-        }
-        host
+        (host, Some(ran.ending))
     }
 
     /// Makes an instance ready, if the executor has compiled the module and some gas is left after paying for that.
@@ -187,9 +234,10 @@ impl DryRunner {
 
 impl Host for Box<DryHost> {
     fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
+        self.set_key(key);
         match self.changes.get(key) {
             Some(changed) => changed.as_deref(),
-            None => self.rows.get(&keys::cell_data(self.cell, key)),
+            None => self.rows.get(&self.key),
         }
     }
 
@@ -253,7 +301,13 @@ impl DryHost {
     /// A write needs the row's leaf too.
     fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         if self.changes.insert(key.into(), value).is_none() {
-            self.rows.load(&keys::cell_data(self.cell, key));
+            self.set_key(key);
+            self.rows.load(&self.key);
         }
+    }
+
+    fn set_key(&mut self, key: &[u8]) {
+        keys::cell_store(self.cell)[..].clone_into(&mut self.key);
+        self.key.extend_from_slice(key);
     }
 }

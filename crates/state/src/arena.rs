@@ -10,7 +10,7 @@ use std::ops::{Index, IndexMut};
 use tess_crypto::Hash;
 
 use crate::VersionNumber;
-use crate::cold::Evictable;
+use crate::eviction::{Evictable, Queues, Ticket};
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, Spares};
 use crate::slots::{Body, Branch, Content, NODE_BYTES, NodeId, Slots, Stamp};
@@ -27,8 +27,8 @@ const SAVED_LOOKAHEAD: usize = 16;
 pub(crate) struct Accounts {
     /// How many branches and roots point here. It is zero for a slot that is vacant or fresh.
     pub(crate) holders: u32,
-    /// The branch above it that the eviction sweep last passed. It is only a hint, and may name any slot.
-    pub(crate) parent: NodeId,
+    /// Its place in the queues for eviction, if it has one.
+    pub(crate) ticket: Ticket,
     /// It is missing, or something under it is.
     pub(crate) incomplete: bool,
 }
@@ -45,8 +45,9 @@ pub(crate) struct Arena {
     pub(crate) spares: Spares,
     /// The node that the trie's path starts from, until that is freed or anything is evicted.
     pub(crate) path_top: Option<NodeId>,
-    /// Where the eviction sweep is.
-    pub(crate) hand: Option<NodeId>,
+    pub(crate) queues: Queues,
+    /// The nodes that have been loaded, each after its parent, and are in no queue yet.
+    pub(crate) loaded: Vec<NodeId>,
     pub(crate) budget_bytes: usize,
     /// So many unsaved bytes do not count against the budget.
     pub(crate) write_buffer_bytes: usize,
@@ -82,7 +83,8 @@ impl Default for Arena {
             fresh: Vec::new(),
             spares: Spares::default(),
             path_top: None,
-            hand: None,
+            queues: Queues::default(),
+            loaded: Vec::new(),
             budget_bytes: usize::MAX,
             write_buffer_bytes: 0,
             newest: 0,
@@ -293,6 +295,7 @@ impl Arena {
                 .inspect(|(soon, _)| self.slots.nodes().prefetch_with_place(*soon));
             bytes += self.memory_bytes(*id);
             self.slots.set_place(*id, *place);
+            self.put_on_trial(*id);
         }
         for (index, id) in inner.iter().enumerate() {
             inner.get(index + SAVED_LOOKAHEAD).inspect(|soon| self.prefetch(**soon));
@@ -308,6 +311,7 @@ impl Arena {
         let lacks_it = self.is_saved(id) && !self.slots.has_place(id) && self.hash(id) == hash;
         if lacks_it {
             self.slots.set_place(id, place);
+            self.put_on_trial(id);
         }
         lacks_it
     }
@@ -317,7 +321,7 @@ impl Arena {
         self.resident_bytes += content.leaf_memory_bytes();
         self.unswept_bytes += content.leaf_memory_bytes();
         self.slots.store(id, content);
-        self.slots.nodes().mark_used(id);
+        self.loaded.push(id);
     }
 
     /// Takes a stored node out of memory. A branch's hold on its children ends once no reader can have them, but the memory

@@ -1,7 +1,7 @@
 //! Changing a trie without disturbing the versions and forks that share its nodes.
 
 use crate::arena::Arena;
-use crate::cold::Evictable;
+use crate::eviction::Evictable;
 use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf, entry_bytes, split_run};
 use crate::position::{Position, Span};
 use crate::slots::{Body, Branch, Content, NodeId};
@@ -57,7 +57,9 @@ impl Trie {
             let spare = self.nodes.spares.take(length);
             let run = self.nodes.leaf(id).run().unwrap_or_default();
             let leaf = OwnedLeaf::spliced(spare, &run[before], entry, &run[after]);
-            self.add_leaf(leaf)
+            let new = self.add_leaf(leaf);
+            self.nodes.slots.nodes().mark(new, self.nodes.slots.mark_of_successor(id));
+            new
         } else {
             let (before, after) = (before.to_vec(), after.to_vec());
             let entries: Vec<_> = Entries(&before).chain([entry]).chain(Entries(&after)).collect();

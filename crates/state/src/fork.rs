@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::cold::Evictable;
+use crate::eviction::Evictable;
 use crate::{Pool, State};
 
 const INDEX_BITS: u32 = 8;

@@ -4,7 +4,8 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use crate::cold::{Loaded, Mark};
+use crate::cold::Loaded;
+use crate::eviction::Mark;
 use crate::store::Record;
 use crate::trie::Root;
 use crate::{Error, lock};

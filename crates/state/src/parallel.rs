@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::State;
-use crate::cold::Evictable;
+use crate::eviction::Evictable;
 use crate::slots::NodeId;
 use crate::trie::Trie;
 

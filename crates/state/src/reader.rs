@@ -1,7 +1,6 @@
 //! Reading rows of a version one at a time.
 
-use std::cell::Cell;
-
+use crate::leaf::Leaf;
 use crate::version::Keep;
 use crate::view::View;
 use crate::walk::Walk;
@@ -12,38 +11,54 @@ use crate::{Entry, Error, Version};
 /// It is for prefetching. Each row that it reads stays in memory until the working copy has used it, or a few versions have passed.
 pub struct Reader {
     version: Version,
-    /// The key that was last asked for, if that was by [`Reader::get`]. A write usually follows a read of its key.
-    last_key: Option<Vec<u8>>,
-    found: Option<(Vec<u8>, Vec<u8>)>,
+    last: LastRead,
     has_missed: bool,
-    levels: Cell<u64>,
-    records_read: Cell<u64>,
+}
+
+/// It keeps its buffers from one read to the next.
+#[derive(Default)]
+struct LastRead {
+    is_found: bool,
+    key: Vec<u8>,
+    value: Vec<u8>,
+    levels: u64,
+    /// By all reads so far.
+    records: u64,
+}
+
+impl LastRead {
+    fn set(&mut self, entry: Option<Entry>, levels: u64) {
+        (self.is_found, self.levels) = (entry.is_some(), levels);
+        if let Some((key, value)) = entry {
+            key.clone_into(&mut self.key);
+            value.clone_into(&mut self.value);
+        }
+    }
 }
 
 impl Reader {
     pub fn new(version: Version) -> Self {
-        Self {
-            version,
-            last_key: None,
-            found: None,
-            has_missed: false,
-            levels: Cell::new(0),
-            records_read: Cell::new(0),
-        }
+        Self { version, last: LastRead::default(), has_missed: false }
+    }
+
+    pub fn version(&self) -> &Version {
+        &self.version
     }
 
     pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
-        if self.has_missed || self.last_key.as_deref() != Some(key) {
-            let skipped = Cell::new(0);
-            self.find(|view| {
-                skipped.set(view.skip_towards(key));
+        let copy = |leaf: Leaf, levels| self.last.set(leaf.get(key).map(|it| (&[][..], it)), levels);
+        self.has_missed = false;
+        if self.version.reserve_warm_leaf(key, copy).is_none() {
+            let before = self.last.records; //TMP
+            self.find(|view, last| {
+                last.levels = view.skip_towards(key);
                 let leaf = view.descend(View::ROOT, key)?;
-                Ok(view.leaf(leaf).get(key).map(|value| (Vec::new(), value.into())))
+                last.set(view.leaf(leaf).get(key).map(|it| (&[][..], it)), last.levels + view.branches_opened());
+                Ok(())
             });
-            self.levels.update(|levels| levels + skipped.get());
-            key.clone_into(self.last_key.get_or_insert_default());
+            if self.last.records > before && key.iter().map(|it| u32::from(*it)).sum::<u32>().is_multiple_of(61) { for _ in before..self.last.records { eprintln!("PRE {:?}", &key[..key.len().min(10)]); } } //TMP
         }
-        self.found.as_ref().map(|(_, value)| &value[..])
+        self.found().map(|(_, value)| value)
     }
 
     /// The first entry in `from..end`.
@@ -53,19 +68,20 @@ impl Reader {
 
     /// The same, or going backwards the last.
     pub fn seek(&mut self, from: &[u8], end: &[u8], is_backwards: bool) -> Option<Entry<'_>> {
-        self.last_key = None;
-        self.find(|view| {
-            let leaf = view.first_leaf(Some(View::ROOT), (from, end), is_backwards)?;
+        self.find(|view, last| {
+            let leaf = view.first_leaf(Some(View::ROOT), (from, end), is_backwards);
+            last.levels = view.branches_opened();
             let entry =
-                leaf.and_then(|leaf| crate::walk::first_entry(view.leaf(leaf), (from, end), is_backwards));
-            Ok(entry.map(|(key, value)| (key.into(), value.into())))
+                leaf?.and_then(|leaf| crate::walk::first_entry(view.leaf(leaf), (from, end), is_backwards));
+            last.set(entry, last.levels);
+            Ok(())
         });
         self.found()
     }
 
     /// What the last read returned. After a [`Reader::get`] the key is empty.
     pub fn found(&self) -> Option<Entry<'_>> {
-        self.found.as_ref().map(|(key, value)| (&key[..], &value[..]))
+        self.last.is_found.then_some((&self.last.key, &self.last.value))
     }
 
     /// Whether the last read found nothing only because it would have had to wait for the disk.
@@ -75,23 +91,18 @@ impl Reader {
 
     /// About how many levels of the trie the last read went down.
     pub fn levels(&self) -> u64 {
-        self.levels.get()
+        self.last.levels
     }
 
     /// How many records this reader has taken from the disk.
     pub fn records_read(&self) -> u64 {
-        self.records_read.get()
+        self.last.records
     }
 
-    fn find(&mut self, find: impl Fn(&mut View) -> Result<Option<(Vec<u8>, Vec<u8>)>, Error>) {
-        let counted = |view: &mut View| {
-            let found = find(view);
-            self.levels.set(view.branches_opened());
-            found.iter().for_each(|_| self.records_read.update(|count| count + view.reads()));
-            found
-        };
-        let found = self.version.read(Keep::UntilWritten, counted);
-        self.has_missed = matches!(found, Some(Err(Error::NotInMemory)));
-        self.found = found.and_then(Result::ok).flatten();
+    fn find(&mut self, find: impl Fn(&mut View, &mut LastRead) -> Result<(), Error>) {
+        self.last.set(None, 0);
+        let last = &mut self.last;
+        let counted = |view: &mut View| find(view, last).inspect(|()| last.records += view.reads());
+        self.has_missed = matches!(self.version.read(Keep::UntilWritten, counted), Some(Err(Error::NotInMemory)));
     }
 }

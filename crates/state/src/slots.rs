@@ -32,7 +32,7 @@ use tess_crypto::Hash;
 use self::eras::{Era, Retired, RetiredLeaf};
 pub(crate) use self::eras::{Hazards, Pin};
 use crate::arena::Accounts;
-use crate::cold::Mark;
+use crate::eviction::Mark;
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, LeafMut, OwnedLeaf};
 use crate::position::Position;
@@ -58,6 +58,8 @@ const SAVED: u8 = 1;
 const HAS_PLACE: u8 = 2;
 /// It was loaded from inside a twig. It has that range from when its slot is filled, and for as long as it is shared.
 const HAS_RANGE: u8 = 4;
+/// A leaf that was read from the disk, and had not been in memory for long before.
+const IS_ON_TRIAL: u8 = 8;
 
 /// Names a slot by its chunk and its offset there. It means nothing in another [`Table`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -141,7 +143,7 @@ struct Slot {
     mark: AtomicU8,
     /// Made since the last commit. It has no hash or accounts yet, and is not counted as a holder of its children.
     is_fresh: AtomicBool,
-    /// Any of [`SAVED`], [`HAS_PLACE`] and [`HAS_RANGE`]. It is stored after what those vouch for.
+    /// Any of [`SAVED`], [`HAS_PLACE`], [`HAS_RANGE`] and [`IS_ON_TRIAL`]. It is stored after what those vouch for.
     status: AtomicU8,
     /// Only the owner touches these.
     accounts: UnsafeCell<Accounts>,
@@ -423,11 +425,6 @@ impl Slots {
         self.table.ids()
     }
 
-    /// The slot after `id`, or the first one after the last. There must be some.
-    pub(crate) fn after(&self, id: Option<NodeId>) -> NodeId {
-        id.map(NodeId::next).filter(|next| next.0 < self.table.end.load(Relaxed)).unwrap_or(NodeId::FIRST)
-    }
-
     pub(crate) fn capacity(&self) -> usize {
         let end = NodeId(self.table.end.load(Relaxed));
         (0..end.chunk()).map(chunk_nodes).sum::<usize>() + end.offset()
@@ -558,6 +555,19 @@ impl Slots {
             unsafe { *self.table.storage(id).twig.get() = None };
         }
         status.store(0, Relaxed);
+    }
+
+    /// Of a saved leaf that is being loaded.
+    pub(crate) fn set_on_trial(&mut self, id: NodeId, is_on_trial: bool) {
+        let status = &self.slot(id).status;
+        status.store(status.load(Relaxed) & !IS_ON_TRIAL | if is_on_trial { IS_ON_TRIAL } else { 0 }, Release);
+    }
+
+    /// The mark for a fresh leaf that replaces this one. Reading a row from the disk and writing it count as one use.
+    #[inline]
+    pub(crate) fn mark_of_successor(&self, id: NodeId) -> Mark {
+        let is_on_trial = self.slot(id).status.load(Relaxed) & IS_ON_TRIAL != 0;
+        if is_on_trial { Mark::NONE } else { Mark::USED }
     }
 
     /// Whether the node is to stay, if `newest` is the newest version. Only a reservation outlasts the question.

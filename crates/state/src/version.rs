@@ -9,10 +9,12 @@ use std::sync::{Arc, Mutex, Weak};
 use tess_crypto::Hash;
 use tess_disk::Deferred;
 
-use crate::cold::Mark;
+use crate::eviction::Mark;
+use crate::leaf::Leaf;
 use crate::mailbox::Mailbox;
+use crate::meter::TrieWork;
 use crate::position::Position;
-use crate::slots::{Pin, Table};
+use crate::slots::{Body, Pin, Table};
 use crate::store::Record;
 use crate::trie::{Root, Trie};
 use crate::view::View;
@@ -147,11 +149,29 @@ impl Version {
         }
     }
 
+    /// Goes down to `key` without a [`View`], and reserves its leaf. Returns what `visit` makes of that and the levels above it, or
+    /// `None` if the way is not all in memory.
+    pub(crate) fn reserve_warm_leaf<T>(&self, key: &[u8], visit: impl FnOnce(Leaf, u64) -> T) -> Option<T> {
+        let (pin, mut id, mut levels) = (self.pin(), self.0.top?, 0);
+        loop {
+            match pin.nodes().body(id) {
+                Body::Branch(branch) => (id, levels) = (branch.children[branch.position.side(key)], levels + 1),
+                Body::Leaf(leaf) => {
+                    TrieWork::Lookup.count(1);
+                    leaf.prefetch();
+                    pin.nodes().mark(id, Mark::reserved_at(self.height()));
+                    return Some(visit(leaf, levels));
+                }
+                _ => return None,
+            }
+        }
+    }
+
     /// Returns `None` if the version is empty.
     pub(crate) fn read<T>(
         &self,
         keep: Keep,
-        work: impl Fn(&mut View) -> Result<T, Error>,
+        mut work: impl FnMut(&mut View) -> Result<T, Error>,
     ) -> Option<Result<T, Error>> {
         let Handle { table, mailbox, top, .. } = &*self.0;
         let mark = match keep {

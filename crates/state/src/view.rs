@@ -6,13 +6,17 @@ use std::ops::Range;
 use tess_crypto::Hash;
 
 use crate::Error;
-use crate::cold::{Loaded, Mark, Source};
+use crate::cold::{Loaded, Source};
+use crate::eviction::Mark;
 use crate::leaf::Leaf;
 use crate::meter::TrieWork;
 use crate::position::Position;
 use crate::slots::{Body, Branch, Hazards, NodeId, Nodes, Pin};
 use crate::store::{PageNode, Reading, Record, Segments, Stored};
 use crate::walk::{Step, Walk};
+
+/// About how many branches lie between a cold key and the part of the trie that is in memory.
+const USUAL_LOADS: usize = 10;
 
 /// Names a node of a [`View`].
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +70,7 @@ impl<'a> View<'a> {
         let mut view = Self {
             nodes: pin.nodes(),
             pin,
-            hazards: may_wait.then(Hazards::default),
+            hazards: may_wait.then(Hazards::new),
             reading: Reading::default(),
             mark,
             seen: Vec::with_capacity(96),
@@ -202,6 +206,9 @@ impl<'a> View<'a> {
                 self.pin.wait_for_disk(hazards, read)?
             }
         };
+        if self.loads.is_empty() {
+            self.loads.reserve(USUAL_LOADS);
+        }
         let (load, left) = (self.loads.len() as u32, SeenId(self.seen.len() as u32));
         self.loads.push(Loaded { node, hash, stored, opened: 0, record: Some(record) });
         Ok(match &self.loads[load as usize].record {

@@ -1,12 +1,19 @@
 //! The rows that a dry run reads, from a version whose reads of the disk are deferred.
 
-use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Range;
 
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use tess_protocol::keys::KeyRange;
-use tess_state::{Entry, Reader, Version};
+use tess_state::{Entry, PathPrefetcher, Reader, Version};
 
-/// A larger row is looked up again by each run that needs it.
+/// A larger row is looked up again by each run that needs it, and so are all once the kept ones take so much.
 const KEPT_VALUE_BYTES_MAX: usize = 2 << 10;
+const KEPT_BYTES_MAX: usize = 256 << 10;
+/// What eight usual calls read.
+const USUAL_ROWS: usize = 56;
+const USUAL_BYTES: usize = 8 << 10;
 
 enum Lookup {
     Get(Vec<u8>),
@@ -17,37 +24,84 @@ enum Lookup {
 pub(super) struct Rows {
     reader: Reader,
     missed: Vec<Lookup>,
-    /// What missed keys have turned out to hold, and how deep. The state's owner has yet to take in their leaves, so each
-    /// further lookup would check those again.
-    found: BTreeMap<Vec<u8>, (Option<Vec<u8>>, u64)>,
+    /// A handler runs two or three times, and by then the ways to its rows have left the processor's cache. The state's owner may
+    /// also have yet to take in their leaves. The table is only ever looked up, so its order cannot matter.
+    kept: HashTable<KeptRow>,
+    hasher: RandomState,
+    kept_bytes: Vec<u8>,
     /// Whether a lookup has given a false answer since this was last cleared.
     pub(super) has_misled: bool,
     /// How many levels of the trie the last lookup went down.
     pub(super) levels: u64,
 }
 
+/// Its ranges are of [`Rows::kept_bytes`].
+struct KeptRow {
+    hash: u64,
+    key: Range<usize>,
+    value: Option<Range<usize>>,
+    levels: u64,
+}
+
+enum Found {
+    Kept(Option<Range<usize>>),
+    WithReader,
+    Missed,
+}
+
 impl Rows {
     pub(super) fn new(version: Version) -> Self {
-        let (missed, found) = Default::default();
-        Self { reader: Reader::new(version), missed, found, has_misled: false, levels: 0 }
+        Self {
+            reader: Reader::new(version),
+            missed: Vec::new(),
+            kept: HashTable::with_capacity(USUAL_ROWS),
+            hasher: RandomState::default(),
+            kept_bytes: Vec::with_capacity(USUAL_BYTES),
+            has_misled: false,
+            levels: 0,
+        }
+    }
+
+    pub(super) fn version(&self) -> &Version {
+        self.reader.version()
     }
 
     pub(super) fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
-        self.has_misled |= !self.load(key);
-        match self.found.get(key) {
-            Some((value, _)) => value.as_deref(),
-            None => self.reader.found().map(|(_, value)| value),
+        match self.find(key) {
+            Found::Kept(value) => value.map(|value| &self.kept_bytes[value]),
+            Found::WithReader => self.reader.found().map(|(_, value)| value),
+            Found::Missed => {
+                self.has_misled = true;
+                None
+            }
         }
     }
 
-    /// For a row whose value nobody needs yet. Returns whether it is at hand.
-    pub(super) fn load(&mut self, key: &[u8]) -> bool {
-        if let Some((_, levels)) = self.found.get(key) {
-            self.levels = *levels;
-            return true;
+    /// For a row whose value nobody needs yet.
+    pub(super) fn load(&mut self, key: &[u8]) {
+        self.find(key);
+    }
+
+    fn find(&mut self, key: &[u8]) -> Found {
+        let hash = self.hasher.hash_one(key);
+        if let Some(row) = self.kept.find(hash, |row| self.kept_bytes[row.key.clone()] == *key) {
+            self.levels = row.levels;
+            return Found::Kept(row.value.clone());
         }
         self.reader.get(key);
-        self.note(|| Lookup::Get(key.into()))
+        if !self.note(|| Lookup::Get(key.into())) {
+            return Found::Missed;
+        }
+        let (value, kept_bytes) = (self.reader.found().map(|(_, value)| value), &mut self.kept_bytes);
+        if value.is_none_or(|value| value.len() <= KEPT_VALUE_BYTES_MAX) && kept_bytes.len() < KEPT_BYTES_MAX {
+            let mut keep = |bytes: &[u8]| {
+                kept_bytes.extend_from_slice(bytes);
+                kept_bytes.len() - bytes.len()..kept_bytes.len()
+            };
+            let row = KeptRow { hash, key: keep(key), value: value.map(keep), levels: self.levels };
+            self.kept.insert_unique(hash, row, |row| row.hash);
+        }
+        Found::WithReader
     }
 
     pub(super) fn seek(&mut self, range: &KeyRange) -> Option<Entry<'_>> {
@@ -63,17 +117,17 @@ impl Rows {
     }
 
     /// Makes the missed lookups again, and returns whether none is left.
-    pub(super) fn retry(&mut self) -> bool {
-        for lookup in std::mem::take(&mut self.missed) {
+    pub(super) fn retry(&mut self, prefetcher: &mut PathPrefetcher) -> bool {
+        let missed = std::mem::take(&mut self.missed);
+        self.version().prefetch(prefetcher, |prefetcher| {
+            for lookup in &missed {
+                let (Lookup::Get(key) | Lookup::Seek(KeyRange { start: key, .. })) = lookup;
+                prefetcher.expect([key]);
+            }
+        });
+        for lookup in missed {
             match lookup {
-                Lookup::Get(key) if self.found.contains_key(&key) => {}
-                Lookup::Get(key) if self.load(&key) => {
-                    let value = self.reader.found().map(|(_, value)| value);
-                    if value.is_none_or(|value| value.len() <= KEPT_VALUE_BYTES_MAX) {
-                        self.found.insert(key, (value.map(Vec::from), self.levels));
-                    }
-                }
-                Lookup::Get(_) => {}
+                Lookup::Get(key) => self.load(&key),
                 Lookup::Seek(range) => _ = self.seek(&range),
             }
         }

@@ -23,7 +23,7 @@ use tess_consensus::UNFINALIZED_PAYLOADS_MAX;
 use tess_failpoints::probe;
 use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_GAS_MAX};
 use tess_protocol::manager::Width;
-use tess_protocol::{Block, FinalizedBlock, Height, NodeIndex, Subnet, Time};
+use tess_protocol::{Block, FinalizedBlock, Header, Height, NodeIndex, Subnet, Time};
 
 pub(crate) use self::execution_window::Distance;
 use self::execution_window::{BlockCost, EXECUTION_WINDOW};
@@ -363,6 +363,15 @@ impl FlowControl {
     pub(crate) fn starved_for(&self, now: Time, store: &BlockStore) -> Duration {
         let is_idle = store.executing() == 0 && self.hold == WriteStall::None;
         self.waited + if is_idle { now.since(self.progress_at) } else { Duration::ZERO }
+    }
+
+    /// Rule `snapshot.cold`. How long a replay would take to reach the subnet, which is at `header` and goes on, if the blocks are
+    /// like the last few. It is `None` if the replay gains nothing.
+    pub(crate) fn time_to_overtake(&self, header: &Header, store: &BlockStore) -> Option<Duration> {
+        let lead = header.time.since(store.executed_time());
+        let replay = self.block_time.saturating_mul(header.height.above(store.executed_height()).try_into().ok()?);
+        let speed_gap = 1.0 - replay.div_duration_f64(lead);
+        Duration::try_from_secs_f64(replay.as_secs_f64() / speed_gap).ok()
     }
 
     /// Rule `snapshot.when`. What executing up to `height` will cost, if the blocks are like the last few. It is the

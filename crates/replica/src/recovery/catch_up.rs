@@ -33,6 +33,8 @@ const REPLAY_GAS_MAX: u64 = 2_000_000_000;
 const URGENT_REPLAY_GAS_MAX: u64 = 1_000_000_000;
 /// Rule `snapshot.when`. A replay pauses for a download for at most this long, since its cost is only an estimate.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// Rule `snapshot.cold`. A replay begins with empty caches, so its speed is known only after this long.
+const REPLAY_TRIAL: Duration = Duration::from_secs(2);
 /// Peers need not keep blocks that are older than this.
 const HISTORY: Duration = PIN_SPAN.saturating_mul(PINS_MAX as u32 + 1);
 
@@ -67,6 +69,9 @@ pub(crate) struct CatchUp {
     target_heights: u64,
     /// Rule `snapshot.gains`. Whether a snapshot has been adopted since the replica was last current. It has kept the blocks after that.
     has_fetched: bool,
+    /// Rule `snapshot.cold`. Whether the state is larger than the memory budget, and since when its replay has been under way.
+    pub(crate) outgrows_memory: bool,
+    replaying_since: Option<Time>,
     /// Rule `snapshot.when`. Once execution has won a race, only a snapshot that is further ahead than this is worth fetching.
     lead_min: Option<Duration>,
     /// Rule `snapshot.when`. When the replay's pause began, and its length. There is only one until a state is adopted or the replica is
@@ -105,6 +110,8 @@ impl CatchUp {
             target_lead: Duration::ZERO,
             target_heights: 0,
             has_fetched: false,
+            outgrows_memory: false,
+            replaying_since: None,
             lead_min: None,
             pause: None,
             needed: None,
@@ -144,7 +151,7 @@ impl CatchUp {
 
     /// The replica has adopted a state, by whatever means.
     pub(crate) fn finished(&mut self, is_snapshot: bool) {
-        self.has_fetched = is_snapshot;
+        (self.has_fetched, self.replaying_since) = (is_snapshot, None);
         (self.target, self.chosen, self.pause, self.needed) = (None, None, None, None);
         // A later snapshot may be worth fetching too, so the offers are looked at again at once.
         self.ask_at = self.ask_at - OFFER_INTERVAL;
@@ -199,6 +206,7 @@ impl CatchUp {
 
     pub(crate) fn caught_up(&mut self) {
         (self.turns, self.lead_min, self.pause, self.has_fetched) = (0, None, None, false);
+        self.replaying_since = None;
     }
 
     pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
@@ -312,6 +320,7 @@ impl CatchUp {
         out: &mut Outbox,
     ) -> Vec<Certificate> {
         let mut ahead = Vec::new();
+        self.replaying_since.get_or_insert(now);
         if now >= self.ask_at {
             (self.ask_at, self.answered) = (now + OFFER_INTERVAL, NodeSet::EMPTY);
             self.offers.retain(|_, (heard, _)| now.since(*heard) < TIMEOUT);
@@ -418,9 +427,10 @@ impl CatchUp {
             let saves_replay = flow.gas_to_reach(offer.header.height, store) > replay_gas_max
                 && self.sources(offer).len() > self.faults;
             let is_far = offer.header.time.since(store.executed_time()) > self.lead_min.unwrap_or(HISTORY);
+            let is_quicker = (is_far || saves_replay) && !self.prefers_replay(now, offer, store, flow);
             offer.header.height > store.executed_height()
                 && Some(offer.header.height) >= self.needed
-                && (is_stalled || is_far || saves_replay || Some(**offer) == current)
+                && (is_stalled || is_quicker || Some(**offer) == current)
         };
         let mut useful = Vec::new();
         for (peer, (_, offers)) in &self.offers {
@@ -431,6 +441,16 @@ impl CatchUp {
             (*peer <= self.last_turn, *peer, Some(*offer) != current, Reverse(offer.header.height))
         });
         useful
+    }
+
+    /// Rule `snapshot.cold`. On a state that lies on the disk, fetching what some blocks have changed takes as many reads as
+    /// executing them, at both ends. It cannot beat a replay at two and a half times the subnet's speed, or a short one.
+    fn prefers_replay(&self, now: Time, offer: &Certificate, store: &BlockStore, flow: &FlowControl) -> bool {
+        let allowed = HISTORY.max(offer.header.time.since(store.executed_time()) * 2 / 3);
+        self.outgrows_memory
+            && !self.is_urgent()
+            && (self.replaying_since.is_none_or(|since| now.since(since) < REPLAY_TRIAL)
+                || flow.time_to_overtake(&offer.header, store).is_some_and(|time| time <= allowed))
     }
 
     fn turn_to(&mut self, now: Time, certificate: Certificate, store: &BlockStore, out: &mut Outbox) {

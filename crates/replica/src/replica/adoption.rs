@@ -106,6 +106,7 @@ impl Replica {
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
         }
         self.certified_at = None;
+        self.catch_up.outgrows_memory = restored.outgrows_memory;
         self.catch_up.finished(matches!(origin, Origin::Snapshot));
         if let (Origin::RollBack, Some(impassable)) = (&origin, self.certifier.impassable()) {
             self.catch_up.need_snapshot(impassable);

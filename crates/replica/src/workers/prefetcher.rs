@@ -2,10 +2,11 @@
 //!
 //! Execution reads one row after another, and a disk gives several times as many reads a second when they come together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
 
 use tess_execution::{DryRun, DryRunner};
 use tess_protocol::{Batch, BatchId, Height, SubnetId, Time};
@@ -26,6 +27,10 @@ const MESSAGES_PER_READ_MAX: u64 = 4;
 /// That rate is taken over about so many messages.
 const RATE_MESSAGES: u64 = 4096;
 
+/// A block waits this long for each of its tasks, which is about what it would take to read their rows one by one.
+const TASK_WAIT: Duration = Duration::from_millis(3);
+const WAIT_MAX: Duration = Duration::from_millis(200);
+
 #[derive(Clone)]
 pub(crate) struct Prefetcher(Arc<Shared>);
 
@@ -34,6 +39,8 @@ struct Shared {
     loader: Loader,
     versions: VersionTable,
     progress: Mutex<Progress>,
+    /// It is notified when the last task of a height ends.
+    loaded: Condvar,
     /// The runners that no task is using.
     runners: Mutex<Vec<DryRunner>>,
     /// By tasks, since the last block was executed.
@@ -46,15 +53,38 @@ struct Progress {
     time: Time,
     /// The batches of later blocks that have been begun.
     begun: BTreeSet<(Height, BatchId)>,
+    /// How many tasks of each have not ended.
+    tasks: BTreeMap<Height, u32>,
     /// Recent counts. Both are zero at a start, when all rows are cold.
     messages: u64,
     records_read: u64,
 }
 
+/// Counts a task for its height, until it is dropped.
+struct Counted(Arc<Shared>, Height);
+
+impl Counted {
+    fn new(shared: &Arc<Shared>, height: Height) -> Self {
+        *lock(&shared.progress).tasks.entry(height).or_default() += 1;
+        Self(shared.clone(), height)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        let tasks = &mut lock(&self.0.progress).tasks;
+        tasks.entry(self.1).and_modify(|count| *count -= 1);
+        if tasks.get(&self.1) == Some(&0) {
+            tasks.remove(&self.1);
+            self.0.loaded.notify_all();
+        }
+    }
+}
+
 impl Prefetcher {
     pub(super) fn new(subnet: SubnetId, loader: Loader, versions: VersionTable) -> Self {
-        let (progress, runners, records_read) = Default::default();
-        Self(Arc::new(Shared { subnet, loader, versions, progress, runners, records_read }))
+        let (progress, loaded, runners, records_read) = Default::default();
+        Self(Arc::new(Shared { subnet, loader, versions, progress, loaded, runners, records_read }))
     }
 
     /// Begins to load the rows for a batch that a block at `height` names, unless that has been begun or is not worth it.
@@ -77,7 +107,16 @@ impl Prefetcher {
                 DryRun::of_calls(version, time, batch.calls()[first..].iter().take(TASK_CALLS).cloned())
             })
         });
-        self.0.loader.start(slices.into_iter().chain(calls));
+        self.0.loader.start(Vec::from_iter(slices.into_iter().chain(calls)));
+    }
+
+    /// Waits, for a bounded time, until the rows of the block at `height` have come. A block that began sooner would read the same
+    /// rows again, one after another.
+    pub(super) fn wait_for(&self, height: Height) {
+        let progress = lock(&self.0.progress);
+        if let Some(timeout) = progress.tasks.get(&height).map(|tasks| (TASK_WAIT * (tasks + 1)).min(WAIT_MAX)) {
+            drop(self.0.loaded.wait_timeout_while(progress, timeout, |it| it.tasks.contains_key(&height)));
+        }
     }
 
     /// The working copy is now the result of this block, in which so many messages waited for so many records. Returns how
@@ -98,8 +137,10 @@ impl Prefetcher {
 
     /// Decodes a batch's stream slices, and makes tasks of their messages. The vote for the block must not wait for that.
     fn of_slices(&self, height: Height, batch: Arc<Batch>) -> Attempt {
-        let this = self.clone();
+        let counted = Counted::new(&self.0, height);
         Box::new(move |_| {
+            let Counted(shared, _) = &counted;
+            let this = Self(shared.clone());
             let mut messages = batch.parcels().iter().flat_map(|it| messages_in(it, this.0.subnet));
             let groups = std::iter::repeat_with(|| Vec::from_iter(messages.by_ref().take(TASK_CALLS)));
             let tasks = groups.take_while(|group| !group.is_empty()).map(|group| {
@@ -116,8 +157,9 @@ impl Prefetcher {
         height: Height,
         begin: impl FnOnce(Version, Time) -> DryRun + Send + 'static,
     ) -> Attempt {
-        let (shared, mut begin, mut run) = (self.0.clone(), Some(begin), None);
+        let (counted, mut begin, mut run) = (Counted::new(&self.0, height), Some(begin), None);
         Box::new(move |reads| {
+            let Counted(shared, _) = &counted;
             let Progress { executed, time, .. } = *lock(&shared.progress);
             if let Some(begin) = begin.take().filter(|_| executed < height) {
                 run = shared.versions.get(executed.0).ok().map(|it| begin(it.deferring(reads.clone()), time));

@@ -36,6 +36,11 @@ pub(crate) struct Hazards {
 }
 
 impl Hazards {
+    /// With room for one path.
+    pub(crate) fn new() -> Self {
+        Self { ids: Vec::with_capacity(64), leaves: Vec::new() }
+    }
+
     #[inline]
     pub(crate) fn add_node(&mut self, id: NodeId) {
         self.ids.push(id);

@@ -221,6 +221,12 @@ impl State {
         }
     }
 
+    /// Whether what has been saved is larger than the memory budget.
+    pub fn outgrows_memory(&self) -> bool {
+        let saved = |store: &Store| store.manifest.estimated_bytes().max(store.manifest.old_live_bytes);
+        self.store.as_ref().map_or(0, saved) > self.trie.nodes.budget_bytes as u64
+    }
+
     /// Only one checkpoint can be under way.
     pub fn is_checkpointing(&self) -> bool {
         self.store.as_ref().is_some_and(|store| store.writing)

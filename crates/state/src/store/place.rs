@@ -254,7 +254,8 @@ impl Stored {
     }
 
     pub(crate) fn is_incomplete(&self) -> bool {
-        self.places().any(Place::is_incomplete)
+        let may_be = if let Self::In(range) = self { range.twig.place.is_incomplete() } else { true };
+        may_be && self.places().any(Place::is_incomplete)
     }
 
     /// See [`Place::subtree_bytes`].

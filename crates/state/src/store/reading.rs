@@ -125,10 +125,7 @@ impl Segments {
             Stored::At(place) => *place,
             Stored::In(range) => find(range.entries(), key).place,
         };
-        self.index.path(top, key).last().and_then(|place| self.locate(place)).is_some_and(|at| {
-            let read = deferred.read_at(at.file, at.offset, &mut vec![0; at.length]);
-            read.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
-        })
+        self.index.path(top, key).last().and_then(|place| self.locate(place)).is_some_and(|at| deferred.defers(at.file, at.offset, at.length))
     }
 
     fn is_in_index(&self, place: Place) -> bool {

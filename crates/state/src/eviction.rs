@@ -1,0 +1,246 @@
+//! Choosing the saved nodes that leave memory, as S3-FIFO does (Yang and others, 2023).
+//!
+//! Each stored node that is in memory waits in one of two queues, behind the nodes below it. It comes in *on trial*, and is
+//! evicted at the head of that queue unless it has been used again. Otherwise it goes round the *main* queue for as long as it is
+//! used. So rows that are used once push out no others, and no work is spent on unsaved nodes, which cannot go.
+//!
+//! A page is evicted whole. The nodes that a checkpoint has written inside a twig leave memory with its top. A branch is evicted
+//! only when nothing else holds those nodes, and the pages and twigs below them are cold.
+
+mod queues;
+
+pub(crate) use self::queues::{Queues, Ticket};
+use self::queues::Queue;
+use crate::VersionNumber;
+use crate::arena::Arena;
+use crate::slots::{Body, Branch, NODE_BYTES, NodeId};
+
+/// A sweep may pass one node that stays, for so many bytes that memory has grown by.
+const STEP_BYTES: usize = 32;
+/// It goes this slowly while unsaved nodes alone pass the budget, or two laps have not got under it. Little can be evicted then.
+const SLOW_STEP_BYTES: usize = 256;
+/// Each node that is evicted earns so many more steps, so a sweep goes on for as long as it pays.
+const EVICTION_STEPS: usize = 4;
+/// Inner nodes lie no deeper than this below a stored one, unless their twig or page has split and could not tell them.
+const INNER_LEVELS_MAX: usize = 128;
+/// The nodes in a queue have left the processor's cache, so they are asked for so many ahead.
+const LOOKAHEAD: usize = 16;
+/// A reservation that no block has used lapses after so many versions.
+const RESERVED_VERSIONS: u8 = 16;
+/// Nobody pays for reservations, so all are void while memory is this far over the budget.
+pub(crate) const RESERVED_BYTES_MAX: usize = 128 << 20;
+
+/// Why a leaf should stay in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Mark(pub(crate) u8);
+
+impl Mark {
+    pub(crate) const NONE: Self = Self(0);
+    /// It has been read since it was loaded, or last left the head of a queue.
+    pub(crate) const USED: Self = Self(1);
+    const RESERVED: u8 = 0x80;
+
+    /// It was prefetched from this version, for a block that has yet to run. However small the cache, it stays until then.
+    pub(crate) fn reserved_at(version: VersionNumber) -> Self {
+        Self(Self::RESERVED | version as u8)
+    }
+
+    pub(crate) fn is_reservation(self) -> bool {
+        self.0 >= Self::RESERVED
+    }
+
+    pub(crate) fn holds_at(self, newest: VersionNumber) -> bool {
+        self.is_reservation() && (newest as u8).wrapping_sub(self.0) % Self::RESERVED < RESERVED_VERSIONS
+    }
+}
+
+/// What may be evicted at the moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Evictable {
+    All,
+    /// The working copy has changes, and so may point at a branch's children without holding them.
+    Leaves,
+    /// Forks are running.
+    Nothing,
+}
+
+impl Arena {
+    /// Evicts until the cache is within its budget. It gives up once it has passed, in vain, nodes in proportion to the growth
+    /// since the last sweep.
+    #[inline]
+    pub(crate) fn evict_to_budget(&mut self) {
+        if !self.loaded.is_empty() && self.evictable != Evictable::Nothing {
+            self.queue_loaded();
+        }
+        if self.excess_bytes() == 0 {
+            (self.unswept_bytes, self.leaves_swept_bytes, self.steps_over_budget) = (0, 0, 0);
+            return;
+        }
+        let grown_bytes = match self.evictable {
+            Evictable::All => {
+                self.leaves_swept_bytes = 0;
+                std::mem::take(&mut self.unswept_bytes)
+            }
+            // A small excess can wait for the commit.
+            Evictable::Leaves if self.excess_bytes() > self.slack_bytes() => {
+                self.unswept_bytes - std::mem::replace(&mut self.leaves_swept_bytes, self.unswept_bytes)
+            }
+            _ => return,
+        };
+        let two_laps = 2 * self.queues.len();
+        let is_crowded =
+            self.charged_unsaved_bytes() > self.room_bytes() || self.steps_over_budget > two_laps;
+        let steps = grown_bytes.div_ceil(if is_crowded { SLOW_STEP_BYTES } else { STEP_BYTES }).min(two_laps);
+        self.sweep(steps);
+        self.steps_over_budget = if self.excess_bytes() == 0 { 0 } else { self.steps_over_budget + steps };
+        self.reclaim();
+    }
+
+    /// A path is loaded from its top, and must be evicted from its end.
+    #[inline(never)]
+    fn queue_loaded(&mut self) {
+        while let Some(id) = self.loaded.pop() {
+            if self.is_candidate(id) {
+                self.put_on_trial(id);
+            }
+        }
+    }
+
+    /// For a stored node that is in memory. Those below it must have been queued before.
+    #[inline]
+    pub(crate) fn put_on_trial(&mut self, id: NodeId) {
+        self[id].ticket = self.queues.push(Queue::Trial, id);
+        // While all fits the budget, no sweep drops the entries of the nodes that have been freed.
+        if self.queues.len().is_multiple_of(LOOKAHEAD) && self.queues.len() > self.slots.capacity() {
+            for _ in 0..4 * LOOKAHEAD {
+                let queue = self.queues.longer();
+                self.pop(queue).into_iter().for_each(|id| self[id].ticket = self.queues.push(queue, id));
+            }
+        }
+    }
+
+    fn is_candidate(&self, id: NodeId) -> bool {
+        self.is_saved(id) && self.slots.is_stored(id) && !matches!(self.body(id), Body::Cold | Body::Missing)
+    }
+
+    /// Takes the head of the queue, and returns its node unless that has been freed, evicted or queued again since.
+    #[inline]
+    fn pop(&mut self, queue: Queue) -> Option<NodeId> {
+        self.queues.peek(queue, LOOKAHEAD).inspect(|soon| self.slots.nodes().prefetch_with_place(*soon));
+        let next = self.queues.peek(queue, LOOKAHEAD / 2).filter(|id| self.is_saved(*id));
+        let children = next.and_then(|id| self.branch(id)).into_iter().flat_map(|branch| branch.children);
+        children.for_each(|child| self.slots.nodes().prefetch_with_place(child));
+        let (id, ticket) = self.queues.pop(queue)?;
+        ({ self[id].ticket } == ticket && self.is_candidate(id)).then_some(id)
+    }
+
+    fn sweep(&mut self, mut steps: usize) {
+        let newest = (self.excess_bytes() < RESERVED_BYTES_MAX).then_some(self.newest);
+        while steps > 0 && self.excess_bytes() > 0 && self.queues.len() > 0 {
+            self.path_top = None;
+            let Some(id) = self.pop(self.queues.next_to_evict_from()) else { continue };
+            if self.evict_if_unused(id, newest) {
+                steps = (steps + EVICTION_STEPS).min(2 * self.queues.len());
+            } else {
+                self[id].ticket = self.queues.push(Queue::Main, id);
+                steps -= 1;
+            }
+        }
+    }
+
+    /// Evicts a stored node, if it may go and nothing that would go with it has a mark, and returns whether it did.
+    fn evict_if_unused(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
+        let is_marked = self.slots.take_mark(id, newest);
+        let child_bytes = match self.body(id) {
+            Body::Leaf(_) if is_marked => {
+                self.compact(id);
+                None
+            }
+            Body::Leaf(_) => Some([0; 2]),
+            Body::Branch(_) if self.evictable != Evictable::All => None,
+            Body::Branch(branch) => self.unused_child_bytes(branch, newest, 0).filter(|_| !is_marked),
+            _ => None,
+        };
+        let Some(child_bytes @ [left, right]) = child_bytes else { return false };
+        let leaf_bytes = (self.memory_bytes(id) + (left + right) as usize).saturating_sub(3 * NODE_BYTES);
+        self.compaction_credit_bytes = self.slack_bytes().min(self.compaction_credit_bytes + leaf_bytes);
+        if self.slots.nodes().stored(id).is_some_and(|stored| stored.is_page()) {
+            self.queues.note_evicted(self.hash(id), self.budget_bytes);
+        }
+        self.evict(id, child_bytes);
+        true
+    }
+
+    /// The memory that is freed with each child of a branch that is evicted, unless any of it must stay. It takes the marks of
+    /// inner leaves.
+    fn unused_child_bytes(
+        &mut self,
+        branch: Branch,
+        newest: Option<VersionNumber>,
+        depth: usize,
+    ) -> Option<[u32; 2]> {
+        let is_in_memory = |id: NodeId| !matches!(self.body(id), Body::Cold | Body::Missing);
+        if depth > INNER_LEVELS_MAX
+            || branch.children.iter().any(|id| self.slots.is_stored(*id) && is_in_memory(*id))
+        {
+            return None;
+        }
+        let mut unused_bytes = |id| {
+            let below = match self.branch(id) {
+                Some(branch) => self.unused_child_bytes(branch, newest, depth + 1)?,
+                None if self.warm_leaf(id).is_some() && self.slots.take_mark(id, newest) => {
+                    self.compact(id);
+                    return None;
+                }
+                None => [0; 2],
+            };
+            (self[id].holders == 1).then(|| below[0] + below[1] + self.memory_bytes(id) as u32)
+        };
+        let [left, right] = branch.children.map(&mut unused_bytes);
+        Some([left?, right?])
+    }
+
+    /// A leaf that stays while its neighbours are evicted keeps a whole page of the allocator from leaves of other sizes.
+    /// Allocated anew, those that stay come to share pages.
+    fn compact(&mut self, id: NodeId) {
+        if let Some(leaf) = self.warm_leaf(id)
+            && let Some(left) = self.compaction_credit_bytes.checked_sub(leaf.memory_bytes())
+        {
+            self.compaction_credit_bytes = left;
+            self.slots.reallocate(id);
+        }
+    }
+
+    /// Evicts the saved subtrees that only this root holds, though they may share nodes with later versions. Otherwise each path
+    /// that has changed since would stay in memory twice, for as long as the root is held.
+    ///
+    /// The root's version must be older than the last checkpoint or spill.
+    pub(crate) fn detach(&mut self, root: NodeId) {
+        self.frontier.push_back(root);
+        while let Some(id) = self.frontier.pop_front() {
+            match self.branch(id).filter(|_| self[id].holders == 1) {
+                Some(_) if self.slots.is_stored(id) => self.evict(id, [NODE_BYTES as u32; 2]),
+                Some(branch) => self.extend_frontier(branch),
+                None => {}
+            }
+        }
+        self.slots.end_era(None);
+        self.reclaim();
+    }
+
+    /// Gives back most of the memory of an arena that only old readers still use.
+    pub(crate) fn evict_all_pages(&mut self) {
+        for id in self.slots.ids() {
+            if !self.is_saved(id) || !self.slots.nodes().stored(id).is_some_and(|stored| stored.is_page()) {
+                continue;
+            }
+            match self.body(id) {
+                Body::Leaf(_) => self.evict(id, [0; 2]),
+                Body::Branch(_) => self.evict(id, [NODE_BYTES as u32; 2]),
+                _ => {}
+            }
+        }
+        self.slots.end_era(None);
+        self.reclaim();
+    }
+}
