@@ -24,7 +24,7 @@ We kept every fault test of both clients as it was, and derived the constants fr
 
 | Option | Result |
 |---|---|
-| Gaps that double to 8 s, as a busy gateway would like | A client cannot tell a busy gateway from a partition. Only a dial shows that one has ended, so bug 60's 5 s forbid it. The same argument shows that bug 125's seven dials in 55 s contradict bug 60's tests |
+| Gaps that double to 8 s, as a busy gateway would like | A client cannot tell a busy gateway from a partition. Only a dial shows that one has ended, so bug 60's 5 s forbid it. We also held bug 125's seven dials in 55 s to be impossible, which is [true only of dials that hang](bug-125-more-connections-and-dials.md#seven-dials-in-55-s) |
 | Two dials, and the third only after 3 s | By arithmetic, 0.8% of the events of the storm `faulty` meet two frozen gateways first. They would wait 3.5 s, which spoils the p99 of holds in about half of the runs. Not built |
 | The third dial replaces the first | It never cuts a healthy second dial short. But a busy gateway's queue holds about 0.3 s of dials, so the first would be closed just as its turn came. Not built |
 | A whole turn for each of the first three connections | Built. They are dialled together, so a fourth gateway waited 10 s, and one fault test of 18 failed. So the newest of them yields after 3 s, and is come back to |
@@ -39,7 +39,7 @@ Six of the 1,500 still differ, and none of them is in the file. In each, several
 
 ## The drills
 
-**`storms` has not been judged with this design, and `browsers` has run only in its short form.** The one full run of `storms` was void, since gateways waited for a core for 33 to 86% of the time in six scenarios of eight. Of the other two, `far` passed.
+[The waiting room](waiting-room.md#the-other-drills-and-what-is-left) has the quiet runs of `storms` and `browsers`. The first full run of `storms` was void, since gateways waited for a core for 33 to 86% of the time in six scenarios of eight. Of the other two, `far` passed.
 `faulty` had looks of 491 ms and `tickets` of **507** against 500, with 12% of waiting. By arithmetic a first read past two frozen gateways takes about 475 ms, where it took 458, so that scenario has little margin. If it misses on a quiet machine, send a hedged read in its dial's URL too, which saves a round trip.
 
 ## What it costs

@@ -111,7 +111,8 @@ when it does: a maker may have asked for less gas, or several rounds' batches ma
 
 ## The other drills, and what is left
 
-On the quiet machine at 5a30bc25, `browsers` passed, and `storms` missed one limit: `tickets` took 252.6 ms in `calm`, against 250. Its `faulty` took 386 against 500.
+On the quiet machine at 5a30bc25, `browsers` passed, and `storms` missed one limit: `tickets` took 252.6 ms in `calm`, against 250. Its `faulty` took 386 against 500. Neither has run since `dials.mute` and the larger window.
+All three scenarios of `festival` passed at 3bc3779b with bug 3360's fix, side by side on four cores.
 
 - Two browsers that share a recovery code share nonces. The loser of a race cannot prove that its call did not run, so it says "Unknown", now with the likely reason. Only a key for each browser would end that.
 - `paging.rival` stays two algorithms. The Rust one is used only by the driver's buyers, and starts again elsewhere. In a browser on a slow link that would throw away pages, and a port of the rival would serve no user.
