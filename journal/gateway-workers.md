@@ -61,6 +61,39 @@ Debian's nginx 1.22 on OpenSSL 3.0, and a gateway with one thread, each had one 
 
 That nginx is unusually slow at handshakes, and we did not find out why. An earlier comparison, with nginx 1.31, gave 922 against our 459.
 
+## Rush, and the other drills
+
+Each row is one run, and none was void. The shared machine's rate for one core moved between 2,900 and 6,700 events a second within a run, so its column for the worst 5 s says little.
+
+| | Machine | Best rate | Worst 5 s (90%) | Connected buyers (100%) | All served (110 s) |
+|---|---|---|---|---|---|
+| two tiers, c81ebdf5 | quiet | 6,035 | **81%** | **241%** | **112 s** |
+| workers | shared, and we profiled it in its worst seconds | 4,361 | **75%** | 33% | 89 s |
+| workers, 57a3376b | shared, beside `hostile` | 4,016 | **87%** | 26% | 85 s |
+
+We take the cause of the two tiers' waits to be that an upstream gateway gets the core no oftener than any of the 16 that shake hands. With workers the thread that accepts is the one that answers, so it cannot admit more than it serves.
+
+The best rates above are of different machines and hours. Four ramps in turn on the same four cores, whose players were short of CPU, gave 6,138 and 6,109 with two tiers, and 5,512 and 5,763 with workers. Their last 15 s averaged 4,970 to 5,110 in all four.
+So on one full core workers are up to a tenth dearer, perhaps because a long queue makes large batches.
+
+`hostile` and `browsers` passed with 57a3376b, on 16 cores each of the shared machine. Their gateways have threads. `watchers` and `storms` were not run in full.
+
+## What stands in the way
+
+One gateway with 24 workers on 8 cores carried an eighth of the launch for 60 s, on eight subnets of four, for **4.2 yardsticks an event** (the aim is 4). That was on the shared machine, which was short of memory. It fell behind in the first seconds, and looks took 12 s.
+A run of only the first 4 s, twelve minutes later, kept up with looks of 352 ms. Page faults were 7% of the first run's profile and under 1% of the second's, so we suspect them. This is the first run's profile at 30 s, in µs an event, with a yardstick of 34.
+
+| | Workers | Main thread | Pool |
+|---|---|---|---|
+| the kernel's sockets | 24, and 10 of the receiver's work, which loopback bills to the sender | 5 | 3 |
+| TLS | 19 | | |
+| signatures and pairings | | 3 | 7 |
+| page faults | 6 | 3 | 1 |
+| tasks, the allocator and our own code | 34 | 12 | 8 |
+
+No function of ours has over 1.5 µs. `gateway-costs` gave 9.7 yardsticks for a connection, **1.45 for a read and 3.55 for a call** on the quiet machine, and 9.8, 1.8 and 4.3 under a profiler on the shared one. Both had workers by mistake, and came before the shared frames.
+In a phase of calls alone, pairings were 26 µs of a call and its signature 11. With two passes through a client's socket that is already about the whole aim of 2 yardsticks, so the aim needs a gateway that does not check every certificate, or a busier one.
+
 ## A question for separate machines
 
 Does the line Buyers hold as it is stated: gateways on machines of their own, which every buyer knows, calm and with `chaos` while a quarter of them run at a quarter of their speed?
@@ -89,3 +122,11 @@ From the 14th second on, every second's holds had a p99 under 500. Before that m
 and so did two or three of the four nodes' hosts. We ran a profiler on the worst one, which will have added to that. The tunnels took another 1.3 cores of each gateway host, which are not counted above.
 
 The run with slow gateways never began. Its machines joined the first driver's port while that was still gathering the first sale's records, and were dropped. Each plan of a series needs a `--port` of its own.
+
+## Next
+
+1. The whole launch, calm and with slow gateways, on 26 hosts, 32 gateway hosts and 32 drivers. An eighth with slow gateways has not run on separate machines either. On one quiet machine, `--scale 0.08 --subnets 1 --faults chaos --slow-gateways` with four gateways on 12 cores had looks of 453, holds of 700 and tickets of **507** (500). That was before the table of files and the seeding.
+2. `rush --scenario workers` and `gateway-costs` on a quiet machine. The table of files and the seeding have been measured by themselves, but their gain in a sale's first window has not.
+3. A cold hold is a warm one and 135 ms, so the first row needs warm holds with a p99 under about 360. `linger_ms = 4` would give back about 10 ms.
+4. In a full worker, let an address that has been quiet skip the fair queue, as `fq_codel` does for a sparse flow.
+5. The node has no `http_proxies`, and no admission before `accept`.
