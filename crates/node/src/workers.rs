@@ -129,9 +129,6 @@ impl WorkerContext {
         match lane {
             // On Linux this is the calling thread's own. Adding to it is never refused.
             WorkerKind::Checkpoint | WorkerKind::Cleaner => _ = rustix::process::nice(CHECKPOINT_NICENESS),
-            WorkerKind::State if std::env::var("X_SLICE").is_ok() => {
-                crate::time_slice::shorten_to(std::time::Duration::from_micros(1400))
-            }
             WorkerKind::Log | WorkerKind::Streams => crate::time_slice::shorten(),
             _ => {}
         }

@@ -14,8 +14,6 @@ use crate::bounds::{GROUP_GAS, GROUP_RANGES, ROW_GAS};
 use crate::layout::Rows;
 use crate::{Account, BlockContext, Router, TenantCalls};
 
-static X: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("X_GROUPS").map_or(1, |it| it.parse().unwrap()));
 pub(crate) struct Plan {
     /// The tenant's manager.
     manager: CellId,
@@ -74,7 +72,7 @@ impl Router {
     pub(crate) fn groups_for(&self, account: &Account, calls: usize) -> usize {
         let gas = (account.usage.waiting + calls as u64) * account.expected_message_gas();
         let group_gas = if Failpoint::TinyGroups.is_set() { 1 } else { GROUP_GAS };
-        (gas / group_gas).min(u64::from(self.width.cores) * *X) as usize
+        (gas / group_gas).min(self.width.cores.into()) as usize
     }
 }
 
