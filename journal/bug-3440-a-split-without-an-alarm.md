@@ -22,4 +22,4 @@ The field that told the two ways apart is gone, and the first way no longer forg
 | Judge "after" by the peers' heights | It narrows the race. A subnet can still stop at the very block that the node has just got wrong, which is the story of the new test |
 | Go back and wait at once, without an offer | If every node replays wrongly, nobody has that snapshot, and the silence is back |
 
-**The test** is `a_split_is_reported_though_one_of_the_five_has_just_failed_its_last_repair`, in the simulator. Without the fix no node raises the alarm.
+**The test** is `a_split_is_reported_though_one_of_the_five_has_just_failed_its_last_repair`, in the simulator. Without the fix no node raises the alarm. With it, the test of real processes passed 400 times in 400.
