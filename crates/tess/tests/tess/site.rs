@@ -9,15 +9,14 @@ use serde_json::{Value, json};
 use tess_client::{ConnectionPool, Upstream, Verifier};
 use tess_cluster::{Cluster, Fault, Options};
 use tess_protocol::{Addresses, NodeIndex, SubnetId};
-use tokio::sync::SemaphorePermit;
 
 use crate::desk::{Desk, signal};
-use crate::net::{PROBE, SUBNET, TESS, TIMEOUT, node, room};
+use crate::net::{PROBE, Room, SUBNET, TESS, TIMEOUT, node, room};
 
 pub(crate) struct Site {
     pub(crate) cluster: Cluster,
     desk: Desk,
-    _room: SemaphorePermit<'static>,
+    _room: Room,
 }
 
 /// A process that is killed when this is dropped.
