@@ -880,3 +880,34 @@ a restart of all nodes, a wipe, a restore of f nodes, a restore of all from a st
 Not tried: a state of over 128 MB, the 400 ms of a gateway's cache, HTTP proxies, indexes, outboxes, Gatehouse, a restore that loses calls, and several governors.
 
 **After the last change of code,** 16 of those runs were played side by side at 0dd94a6c, on a machine that ran nothing else. None had a violation, and all 31 controls were caught. They had also passed at 614d414b.
+
+## The same check, written again and widened
+
+The extension above was lost with its machine, and a model that wrote none of the features wrote it again. It now has 19 runs, and 46 controls, of which 14 are for the shipped clients.
+They were played three at a time on four cores of a shared machine, at four commits from 5a30bc25 to 3bc3779b, as each part landed. Not every run was played at each.
+**It found no lost call, no wrong answer and no second root.**
+
+| New | How it is checked |
+|---|---|
+| Indexes, queries, pauses, and deploys that drain, one of a module of 900 KB | A tenant uses `tess`, the bridge and the TypeScript client beside the faults. Its query reads up to 216 KB, so several pages, and compares the rows with their checksum and their index |
+| Outboxes across restores that lose calls, and across the upgrade | The webhook sees one key for each order, every order in the last state is paid, and a repeated request gets its first answer, or 502 if a restore met it. Version 16 builds the first module and runs the first bridge |
+| Placement of members | The family's list changes between each backup and its restore, while two clients create names. No name has two cells, and creations go on afterwards |
+| Orders and admissions | Three governors and their delegate change a tenant while a subnet is down, or before it is restored. Another tenant is admitted and handed over in the lost time. After the manual's steps, all subnets prove the same |
+| Hints | 900 calls a second go through one gateway, beside most of the recorded ones. The run fails unless a replica has invited calls |
+| A gateway's cache | No proof is below what every replica had shown 400 ms before the read |
+| A gateway's workers | One is stopped or killed at a time, beside liars |
+
+The events that they meet are an upgrade from version 16 with power cuts, a restore of f nodes from version 16's backup, a restart of all, a wipe, a restore of f and of all, a replaced member, full disks and a full quota.
+Hints met no restore that loses calls, and datagrams and carriers met neither that nor the upgrade.
+
+- **One wait of 6.3 s, where 5 are promised,** with 13 nodes after a power cut of all. Another job had all cores just then, and the last node took 1.9 s to open its port. It has had no quiet run.
+- **One message was mended** (a27c5922). An old admission that failed on a restored subnet did not name the command that completes it.
+- **The check's own slips:** a metric's label, a full disk that it did not count as a fault, a killed client's last line, a missing `tess admit` after a restore, and a control that found nothing to spoil.
+  One made a run pass too easily: a backup held a pause, so the restored cell took no calls for the rest of that run. The count of members gave it away. Each run now ends by creating six.
+
+**Unsteady tests.** All tests of real processes ran twice at the lowest priority, on a machine whose load was 50 to 200. Of 616, the first pass failed the one that e56c9670 mends, and three that lacked a real disk or Prometheus. The second left out those that need either, and failed none of 613.
+[Bug 3440](bug-3440-a-split-without-an-alarm.md) took 400 runs of one test, so two passes say little about the others. One test never ended on four cores, since its second network waited for the room that its first held.
+
+**Version 15.** The archives that the tests upgrade and restore were recorded three commits after 7d094140, its last. No export or bridge's store that it really wrote is among them, and its program was not run here.
+
+Not tried: Gatehouse, browsers, HTTP proxies, states of over 48 MB, an added subnet, and a restore of a whole subnet from before the upgrade.
