@@ -883,8 +883,8 @@ Not tried: a state of over 128 MB, the 400 ms of a gateway's cache, HTTP proxies
 
 ## The same check, written again and widened
 
-The extension above was lost with its machine, and a model that wrote none of the features wrote it again. It now has 19 runs, and 46 controls, of which 14 are for the shipped clients.
-They were played three at a time on four cores of a shared machine, at four commits from 5a30bc25 to 3bc3779b, as each part landed. Not every run was played at each.
+The extension above was lost with its machine, and a model that wrote none of the features wrote it again. It now has 18 runs that play side by side, one that plays alone, and 46 controls, of which 14 are for the shipped clients.
+They were played three at a time on four cores of a shared machine, at five commits from 5a30bc25 to cce92df7, as each part landed. Not every run was played at each.
 **It found no lost call, no wrong answer and no second root.**
 
 | New | How it is checked |
@@ -898,9 +898,10 @@ They were played three at a time on four cores of a shared machine, at four comm
 | A gateway's workers | One is stopped or killed at a time, beside liars |
 
 The events that they meet are an upgrade from version 16 with power cuts, a restore of f nodes from version 16's backup, a restart of all, a wipe, a restore of f and of all, a replaced member, full disks and a full quota.
-Hints met no restore that loses calls, and datagrams and carriers met neither that nor the upgrade.
+Hints met no restore that loses calls, and datagrams met neither that nor the upgrade. Carriers met only a restart, a wipe, a replaced member and liars, and no metric shows that they were in use.
 
 - **One wait of 6.3 s, where 5 are promised,** with 13 nodes after a power cut of all. Another job had all cores just then, and the last node took 1.9 s to open its port. It has had no quiet run.
+- **Waits of up to 12.8 s in the run for carriers,** whose 112 nodes had four cores. The recorder itself stalled for 9.4 s. Its 21,078 saved calls and 9,464 crossings were all right. It has had no quiet run either.
 - **One message was mended** (a27c5922). An old admission that failed on a restored subnet did not name the command that completes it.
 - **The check's own slips:** a metric's label, a full disk that it did not count as a fault, a killed client's last line, a missing `tess admit` after a restore, and a control that found nothing to spoil.
   One made a run pass too easily: a backup held a pause, so the restored cell took no calls for the rest of that run. The count of members gave it away. Each run now ends by creating six.
