@@ -1438,15 +1438,17 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 | `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` | It is no longer expected to fail. Its story and limit are as they were |
 | `a_cache_that_was_full_of_branches_takes_no_more_memory_when_it_fills_with_large_rows` | The same |
 | All of `process_memory.rs` | They count the allocator's pages as far as those are resident, since the state now gives back memory inside its own blocks. With this measure the old code still fails the last test, by 50 MiB. The limit for rows of other sizes is a quarter of what it was, and the reader's test has large rows too |
-## A second reading, from 5a30bc25 on
+## A second reading, from 5a30bc25 to f6b58338
 
-A model that wrote none of these changes read every change to a test, whether it is listed above or not.
+A model that wrote none of these changes read every change that takes a line out of a test, whether it is listed above or not.
 
 | Change | Verdict |
 |---|---|
 | Orders that only permit | The tests of 1260 and 1630 had become weaker: one lacked its last step, and the other sent bytes that no longer decode. ac8bcdc8 mended both. The rest follow the new rules, and are as strict |
 | `a_local_network_listens_where_it_is_told…` | As strict for what it names. It no longer tries a start just after a kill |
-| `process_memory` counts resident pages, and not committed ones (not listed above) | Right, since the cache now gives pages back within the allocator's blocks. One bound is four times as tight, and one test is no longer expected to fail |
+| `process_memory` counts resident pages, and not committed ones | Right, since the cache now gives pages back within the allocator's blocks. One bound is four times as tight, and one test is no longer expected to fail |
 | Members on a new subnet, and large modules | As strict. The limits in `validation` rose with the product's |
 | Gateways with workers | As strict. The full `rush` keeps its old scenario |
 | The crowd's second stage | As strict, and the budget of dials is stricter. Both waits are for conditions |
+| `lives::a_stranger_opens_a_lot…`, and the restores of old backups | They follow the new rule for families, and the manual's new step |
+| Bugs 1901 and 3101 | Stricter |
