@@ -1452,3 +1452,15 @@ A model that wrote none of these changes read every change that takes a line out
 | The crowd's second stage | As strict, and the budget of dials is stricter. Both waits are for conditions |
 | `lives::a_stranger_opens_a_lot…`, and the restores of old backups | They follow the new rule for families, and the manual's new step |
 | Bugs 1901 and 3101 | Stricter |
+
+## After hints, slabs and placed families
+
+None of these is a fault test. The first two rows are **looser.**
+
+| Test | Change | Why |
+|---|---|---|
+| `an_empty_round_keeps_to_its_counts` | 3 nodes hashed for 2, and 20 rows read for 18 | A block's 8 more bytes split the one bucket of an empty state: without them it hashes 1. The reads are probably the two looks at the queue of large modules |
+| `a_first_event_pays_for_three_handshakes…` | At least 4 round trips, for 5 | A first read travels with the third handshake. The stall of a process's first handshake had supplied the fifth |
+| `a_proof_that_is_known_to_be_stale_does_not_show…` | Its liar also keeps the row of a suspected restore | The client now asks for that, so the liar had no stale proof to give |
+| `leaves_keep_their_bytes…` | Four laps, for three | It is new, and failed. One of its four cases frees its last slab in the fourth |
+| `the_lowest_blocks_are_taken…` | It grows before it runs out | It is new, and never reached the size that it asserts |

@@ -290,7 +290,7 @@ mod tests {
             }
             // SAFETY: here and below, each leaf is in the list until it is freed.
             leaves.extract_if(.., |_| rng.u8(..10) > 0).for_each(|(leaf, _)| unsafe { blocks.free(leaf) });
-            for _ in 0..3 {
+            for _ in 0..4 {
                 blocks.put_back(slabs);
                 lock(slabs).begin_lap();
                 for (leaf, _) in leaves.iter_mut().filter(|(leaf, _)| lock(slabs).should_move(*leaf)) {

@@ -163,7 +163,7 @@ mod tests {
         let (rng, mut vacancies) = (&mut Rng::with_seed(1), Vacancies::default());
         let (mut vacant, mut taken, mut with_memory) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
         for round in 0..2_000 {
-            if vacancies.lowest().is_none() {
+            if vacant.len() < 150 {
                 let first = vacancies.blocks();
                 vacancies.grow(3);
                 vacant.extend(first..vacancies.blocks());

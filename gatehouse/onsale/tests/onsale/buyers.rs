@@ -74,13 +74,13 @@ fn a_first_event_pays_for_three_handshakes_and_both_legs() {
         {"at_us": 1000000, "user": 1, "op": "tickets"}"#;
     let (report, entries) = play(trace(world, lines), &Setup::default(), |_| ());
 
-    // Only lower bounds, which no machine is too slow for.
+    // Only lower bounds, which no machine is too slow for. The first leg travels with the third handshake (rule `socket.early-read`).
     let waits = entries.into_iter().filter_map(|entry| match entry {
         Entry::Read(read) => Some((read.due_us, read.answer?.verified_us - read.due_us)),
         _ => None,
     });
     waits.for_each(|(due_us, wait_us)| {
-        assert!(wait_us >= if due_us == 0 { 5 } else { 2 } * 40_000, "{wait_us}")
+        assert!(wait_us >= if due_us == 0 { 4 } else { 2 } * 40_000, "{wait_us}")
     });
     assert_eq!(report.measured.buyers.unwrap().connections, 1);
 }

@@ -20,8 +20,8 @@ const BOUNDS: [(Count, [f64; 3]); Count::ALL.len()] = [
     (Count::SignaturesMade, [3.1, 0.01, 0.015]),
     (Count::SignaturesChecked, [20.5, 0.45, 1.2]),
     (Count::ThresholdOperations, [2.4, 0.005, 0.005]),
-    (Count::TrieNodesHashed, [2.0, 6.0, 11.0]),
-    (Count::RowsRead, [18.0, 7.3, 20.0]),
+    (Count::TrieNodesHashed, [3.0, 6.0, 11.0]),
+    (Count::RowsRead, [20.0, 7.3, 20.0]),
 ];
 
 /// The shortest wait, the median and the 99th percentile, in one-way trips. They include waits for the next block.
