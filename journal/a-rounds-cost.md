@@ -56,7 +56,7 @@ In these runs on real nodes we found no gain. Each cell has a buy's median and p
 
 | | With | Without |
 |---|---|---|
-| `--subnets 4 --scale 0.25` on a separate, quiet 32-core EPYC VM [with slow signatures](bug-340-all-nodes-check-every-call.md), for 10 s | 455, 602; 18.3 | 457, 557; 17.3 |
+| `--subnets 4 --scale 0.25` on a separate, quiet 32-core EPYC VM [with slow signatures](bugs/bug-340-all-nodes-check-every-call.md), for 10 s | 455, 602; 18.3 | 457, 557; 17.3 |
 | another seed | 455, 564; 18.7 | 473, 579; 18.2 |
 | at a fixed pace of 45 ms | 453, 571; 20.2 | 457, 562; 19.8 |
 | `--subnets 2 --scale 0.11` on the busy machine | 219, 499; 4.7 | 220, 502; 5.0, and 232, 521; 5.2 |
@@ -87,4 +87,4 @@ In the quiet pair, the replica's thread, the verifiers and the log took 4.6 ms f
 - **Other ways to sync the log.** 60 processes synced 1.5 and 60 KB in turn, 12 in each way. A sync took 186 and 230 µs of CPU when appending, 165 and 174 into
   allocated blocks, 139 and 126 with direct writes too, and 99 and 100 directly over old data. The best would save 0.2 ms a round, and needs aligned frames and recycled segments.
 - **Sending votes to a collector** was only reasoned. It saves each node 33 writes and reads and about 8 wake-ups, or 1.2 ms of a round's 6. So a full machine could make its rounds of 150 ms 30 ms shorter, and would pay three more trips, or 45 ms.
-- **Finality on all n votes to notarize** would save a trip, a sync and a broadcast. It has the fork of [bug 28](bug-28-later-liar.md): later liars can complete those votes for a block that forgetful nodes have helped to displace.
+- **Finality on all n votes to notarize** would save a trip, a sync and a broadcast. It has the fork of [bug 28](bugs/bug-28-later-liar.md): later liars can complete those votes for a block that forgetful nodes have helped to displace.

@@ -83,11 +83,11 @@ In that run we added up one node's allocator pages every minute, by block size a
 | | Minute 9 | Minute 29 | |
 |---|---|---|---|
 | anonymous memory | 645 | 751 | 849 at the end of minute 30 |
-| in no page of the allocator | 135 | 193 | freed buffers of checkpoints, and the rest of huge pages: bugs [1922](bug-1922-checkpoint-parts-grow.md) and [1924](bug-1924-freed-memory-kept-for-a-minute.md) |
-| pages of buckets of 640 to 1,024 bytes, and what is live in them | 144 and 140 | 216 and 145 | bugs [1921](bug-1921-cache-spread-over-threads.md) and [1925](bug-1925-half-empty-pages.md) |
+| in no page of the allocator | 135 | 193 | freed buffers of checkpoints, and the rest of huge pages: bugs [1922](bugs/bug-1922-checkpoint-parts-grow.md) and [1924](bugs/bug-1924-freed-memory-kept-for-a-minute.md) |
+| pages of buckets of 640 to 1,024 bytes, and what is live in them | 144 and 140 | 216 and 145 | bugs [1921](bugs/bug-1921-cache-spread-over-threads.md) and [1925](bugs/bug-1925-half-empty-pages.md) |
 | pages of the opening state's large rows, and what is live | 85 and 30 | 0 | bug 1925 |
-| the table of nodes, but for its smallest chunks | 72 | 100 | 120 after serving the restarted nodes: [bug 1926](bug-1926-slots-are-never-given-back.md) |
-| the index of outcomes | 34 | 41 | [bug 1923](bug-1923-outcome-index-creeps.md) |
+| the table of nodes, but for its smallest chunks | 72 | 100 | 120 after serving the restarted nodes: [bug 1926](bugs/bug-1926-slots-are-never-given-back.md) |
+| the index of outcomes | 34 | 41 | [bug 1923](bugs/bug-1923-outcome-index-creeps.md) |
 
 So nothing leaks, but much was held that the budget did not count. We had put the last steep rise down to the prefetching threads, of which a node gained 14 from minute 23 to 30. The leaves that they loaded also left holes among the executing thread's.
 

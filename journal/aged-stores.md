@@ -48,4 +48,4 @@ One node again, with direct batched reads and [gas for leaves](gas-for-leaves.md
 - A call's CPU is dry runs (63 to 73 µs), the state's thread (53 to 62), the API (26), proofs (14), checkpoints (11) and cleaning (3 to 7). The floor for 2.5 reads is about 10 µs.
   In a profile of the dry runs, a quarter was descents of the trie, and nothing else was over a tenth. The state's thread spent nearly half of its time in the sweep that evicts.
 - The replay ran 12,000 messages a second, or about 7,000 calls, on that saturated machine. The aim is 19,000 calls, and the state's thread alone allows only 16,000 to 19,000.
-- While the 5.1 GB were aged, the cache reached 1,150 MiB ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)). The process then stayed at 1,680 MiB with the cache back at 410 ([bug 1926](bug-1926-slots-are-never-given-back.md)).
+- While the 5.1 GB were aged, the cache reached 1,150 MiB ([bug 3101](bugs/bug-3101-cold-rewrites-overshot-the-cache.md)). The process then stayed at 1,680 MiB with the cache back at 410 ([bug 1926](bugs/bug-1926-slots-are-never-given-back.md)).

@@ -1,6 +1,6 @@
 # A Gatehouse that runs an event
 
-**The problem.** A reviewer who played an organiser found no event, opening time, payment, gate, refund or report. `topup` created money, and [one visitor could take every seat](bug-197-one-visitor-takes-every-account.md).
+**The problem.** A reviewer who played an organiser found no event, opening time, payment, gate, refund or report. `topup` created money, and [one visitor could take every seat](bugs/bug-197-one-visitor-takes-every-account.md).
 The options below were weighed by reasoning, unless they have figures. Only the chosen ones were built.
 
 ## Cells
@@ -24,7 +24,7 @@ The plan was to stagger passes. That would leave the order to the organiser's se
 ## Payment
 
 A deposit, or paying at a hosted checkout while seats are held, were the other ways. A hold that outlasts a checkout is free for ten minutes, and any number of keys could enter the draw. So a card is verified *before* the queue,
-its fingerprint is the scarce thing, and an order charges it at once. Seats are never freed by a timeout, since the money may have moved. The first version freed them after any last word but 2xx, which was [wrong](bug-451-an-error-taken-for-a-decline.md).
+its fingerprint is the scarce thing, and an order charges it at once. Seats are never freed by a timeout, since the money may have moved. The first version freed them after any last word but 2xx, which was [wrong](bugs/bug-451-an-error-taken-for-a-decline.md).
 
 ## Tickets
 

@@ -43,7 +43,7 @@ the ticket that they had paid for. The client had taken f + 1 `NonceUsed` reject
 a signed call, `NoOutcome`, which is pending or unknown and never a refusal.
 
 A receipt for each purchase in the wallet would answer every case, and would add a write to every buy. We did not build it. At first the
-page took the account for a verdict, which [was wrong](bug-07-purchase-without-verdict.md). Once a certified read shows that the
+page took the account for a verdict, which [was wrong](bugs/bug-07-purchase-without-verdict.md). Once a certified read shows that the
 call's nonce is used, it now says "unknown", and shows the tickets as they stand.
 
 ## Buyers bring their own keys

@@ -60,5 +60,5 @@ Yielding ends after two thirds of the time that a node is allowed, since a node 
 
 ## Bugs 92 and 149
 
-[Bug 149](bug-149-behind-a-busy-subnet.md)'s third case is fixed: a wiped node of a busy subnet of four with 320 MB now serves within 30 s. Its first case, a needed node that has missed over about 70 MB, still takes over 5 s.
-[Bug 92](bug-92-long-replays.md) is unchanged, since that replay comes from the node's own disk.
+[Bug 149](bugs/bug-149-behind-a-busy-subnet.md)'s third case is fixed: a wiped node of a busy subnet of four with 320 MB now serves within 30 s. Its first case, a needed node that has missed over about 70 MB, still takes over 5 s.
+[Bug 92](bugs/bug-92-long-replays.md) is unchanged, since that replay comes from the node's own disk.

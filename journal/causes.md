@@ -2,8 +2,8 @@
 
 **[Named payments](named-payments.md) have replaced this design,** whose code is in commit 27322396.
 
-**The problem.** A restore from a backup makes calls and timers run again after their money has moved. An outbox's id had the time in it, so the second run got a new idempotency key ([bug 2005](bug-2005-a-restore-charged-one-tap-twice.md)).
-The opposite harm is as bad: if another payment gets a lost one's key, the provider repeats its "paid" and takes nothing ([bug 2100](bug-2100-a-new-order-got-a-lost-orders-key.md)).
+**The problem.** A restore from a backup makes calls and timers run again after their money has moved. An outbox's id had the time in it, so the second run got a new idempotency key ([bug 2005](bugs/bug-2005-a-restore-charged-one-tap-twice.md)).
+The opposite harm is as bad: if another payment gets a lost one's key, the provider repeats its "paid" and takes nothing ([bug 2100](bugs/bug-2100-a-new-order-got-a-lost-orders-key.md)).
 
 **The decision.** Each chain has a cause, and an id is a hash of that and a purpose, plus a count (rules `messages.cause` and `messages.ids`). Only the chosen options were built. The others were judged by cases, not measured.
 
@@ -11,7 +11,7 @@ The opposite harm is as bad: if another payment gets a lost one's key, the provi
 
 | Option | Verdict |
 |---|---|
-| Ids go on rising, and a row beside each entry has the key | The plan at first. The post has the `id`, so a second run would send the same key with another body, which a careful provider refuses ([bug 1785](bug-1785-a-repeat-with-another-body.md)). A webhook that goes by `id` would still act twice. It also needs a second map, a second read by the bridge, and rules for upgrades |
+| Ids go on rising, and a row beside each entry has the key | The plan at first. The post has the `id`, so a second run would send the same key with another body, which a careful provider refuses ([bug 1785](bugs/bug-1785-a-repeat-with-another-body.md)). A webhook that goes by `id` would still act twice. It also needs a second map, a second read by the bridge, and rules for upgrades |
 | The host notices old modules' ids as they are written | It would help deployed modules, but guesses at every `put` |
 | A longer invocation, with the cause in it | Deployed modules find their input at offset 104 |
 | **The id is the hash, from a new import** | Chosen. The bridge, exports and waiting entries need no change, and a module that does not push does not import it. Ids no longer rise, so a backlog is posted in no order, and under lasting overload the highest ids wait longest |

@@ -24,7 +24,7 @@ Creators' arguments for `init` name no types. Rather than let a new module misre
 ## Numbers
 
 Freeing nonces is safe only if the number never comes back. A row for each deleted cell would be a new leak, so members are numbered by a counter and leave nothing. Owners choose their numbers, so each of those leaves 24 bytes.
-A restore changes a counter, so since [bug 3073](bug-3073-a-cell-with-another-number.md) a member's number comes from its name, and it leaves a row too.
+A restore changes a counter, so since [bug 3073](bugs/bug-3073-a-cell-with-another-number.md) a member's number comes from its name, and it leaves a row too.
 We considered a high-water mark for owners, which needs no rows. But deleting cell 1,000 would then forbid 5 to 999, and Gatehouse computes its addresses.
 
 ## Deletion

@@ -335,14 +335,14 @@ Two heartbeats in `pace.rs` gained the field that rule M2 added, and the client'
 
 An independent reader checked these.
 
-- `calls_under_way_finish_within_the_grace_and_wait_without_it`: right. The old test demanded the loss of bug 3, and the new one also demands that the chain finishes once. The wait is [bug 70](bug-70-chains-held-by-a-suspension.md).
+- `calls_under_way_finish_within_the_grace_and_wait_without_it`: right. The old test demanded the loss of bug 3, and the new one also demands that the chain finishes once. The wait is [bug 70](bugs/bug-70-chains-held-by-a-suspension.md).
 - `stories` restored all default quotas before it demanded an answer to every call: looser than it had to be. Now it raises only the quota of storage, and only for a tenant that is over it by more than the least overdraft.
 - `gas_pays_for_reads_from_the_disk` shares its body with an expected failure: the same workload and limit. The removed `write_the_ring_module` checked nothing.
 - `a_branch_with_more_targets_than_the_compiler_takes_does_not_stop_the_replicas` and `a_backup_stays_whole_until_the_next_has_succeeded`: stricter, with all their old assertions.
 - `prometheus_scrapes_a_subnet_and_sees_it_lose_its_quorum`: the old one was wrong, and the new one is as strict. It still demands a counted refusal, of a read that it now posts itself.
 - `fixtures::record` fails for a listed version, where it used to do nothing: stricter.
 - The checker's rule for delayed nodes: stricter. A quorum of sound nodes has its old limits, and one that needs delayed nodes had none.
-- `weak-makers` now runs at 120 ms, the pace that its load was sized for. The old test was wrong and no limit has changed, but the blocks were 81% full, so it was replaced again ([bug 69](bug-69-blocks-not-full.md)).
+- `weak-makers` now runs at 120 ms, the pace that its load was sized for. The old test was wrong and no limit has changed, but the blocks were 81% full, so it was replaced again ([bug 69](bugs/bug-69-blocks-not-full.md)).
 
 ## Routing's fixes for bugs 14, 15 and 39 to 50
 
@@ -388,9 +388,9 @@ An independent reader checked these, but for the last, which that reader wrote.
 - `liars_shares_hold_up_no_certificate_and_are_seldom_checked`: as strict. Its four runs keep their limits, and the fifth makes sure of the premise that the first had by luck.
 - The consensus double's check that a maker is shown every block: it had been **loosened**, and let a chain through that lacked its older payloads. For long chains it now counts them, and fails if they are left out.
 - `long_tree`: stricter, since it runs in CI and with payloads.
-- `a_later_liar_cannot_use_what_a_repaired_node_signed`: the same search, as an expected failure. `but_it_gets_no_second_certificate` has one height, which is too few for its name ([bug 28](bug-28-later-liar.md)).
+- `a_later_liar_cannot_use_what_a_repaired_node_signed`: the same search, as an expected failure. `but_it_gets_no_second_certificate` has one height, which is too few for its name ([bug 28](bugs/bug-28-later-liar.md)).
 - The simulator's bound on block time follows the median of the clocks that an honest node has heard, once that node has waited for the rest. The old bound contradicted bug 13's demand,
-  as [its page](bug-13-slow-clocks.md) shows.
+  as [its page](bugs/bug-13-slow-clocks.md) shows.
 
 ## Storage's fixes for bugs 1, 11 and 29 to 34
 
@@ -421,7 +421,7 @@ Another independent reader compared each with its earlier text.
 
 ## Calls in flight
 
-An independent reader compared each with its earlier text. [Bug 39](bug-39-undeserved-busy.md) gives the reasons.
+An independent reader compared each with its earlier text. [Bug 39](bugs/bug-39-undeserved-busy.md) gives the reasons.
 
 - `past_its_quota_a_cell_is_busy_towards_that_subnet_alone` and `cells_that_call_each_other_in_a_circle_never_deadlock` wait 6 s into the cut: right. In its first block a cut cannot be told from a burst, so the old ones demanded bug 39. All assertions are the same.
 - `buys_for_a_stopped_subnet_wait_while_there_is_room_and_are_then_busy` restarts the subnet at 11 s and not at 4 s: its **timing was changed**, and rightly. No promise demands `busy` after 2 s of silence, and the verdicts demanded are the same. The old timing had been dropped,
@@ -495,7 +495,7 @@ An independent reader, who wrote none of them, compared each with its earlier te
 - **The excuse for block time** was wrong. A node keeps its last reading of a peer's clock until the next heartbeat, so nothing that it sees tells a liar that has stopped from one that goes on, and the old check excused only the second.
   The new one is **looser** for just that time, and counts the former liar as it was counted while it lied. That time has no end while the former liar stays down or cut off, and the reading has none either. No limit, workload or seed changed: allowed.
   On the code of that day the reader saw seed 7710112 fail with the old check, and pass with the new.
-- `no_message_waits_5_s_for_the_disk` for a while demanded `OutOfGas` where it had demanded a reply, with the same workload and limit. That passed by failing the call. The rule behind it is undone ([bug 79](bug-79-one-message-waits-for-the-disk.md)),
+- `no_message_waits_5_s_for_the_disk` for a while demanded `OutOfGas` where it had demanded a reply, with the same workload and limit. That passed by failing the call. The rule behind it is undone ([bug 79](bugs/bug-79-one-message-waits-for-the-disk.md)),
   and the test is an expected failure again, with its earlier text. The two tests that came with the rule went with it.
 - `nor_the_first_time_that_a_cell_gives_large_replies` lost only `should_panic`, and `read_at_random` only had a helper taken out of it: as strict. A test of admission sets the new field `part_bytes` to 0, and demands the same.
 - The execution tests' net can be told to allow a second answer to a call. Only one new story does so, after it has restored a backup. Every other test keeps the check: as strict.
@@ -504,12 +504,12 @@ An independent reader, who wrote none of them, compared each with its earlier te
 
 ## The controls of the search for cheap gas
 
-`control_the_search_finds_large_values_that_are_deleted_and_put_back` failed in one full run of the tests, and in 1 of 14 runs by itself it had found nothing after 30 rounds. Since [bug 44](bug-44-unpaid-disk.md) no tenant is exempt from the price of the disk. That price
+`control_the_search_finds_large_values_that_are_deleted_and_put_back` failed in one full run of the tests, and in 1 of 14 runs by itself it had found nothing after 30 rounds. Since [bug 44](bugs/bug-44-unpaid-disk.md) no tenant is exempt from the price of the disk. That price
 hid the missing one: the recipe that the control should find took 1.4 to 1.8 ns a gas, no more than ordinary ones, so the clock decided which was the slowest. The controls now make the disk free, both with their charge and without it,
 as it was for their tenant before. The recipe then takes 9 to 12 ns, and 14 runs of 14 found it in the fifth round. The seed, the rounds and the factor of five are unchanged.
 
 An independent reader found all three controls as strict as they were. The search itself (`cargo xtask gas-search`) still counts the price of the disk, as a tenant pays it, so it can miss another price that is too low on large stores.
-The same reader found that the harness of `crates/consensus`, which now also counts payloads in the records of an outage, demands no less, and read [bug 86](bug-86-confirmation-kept-to-one-node.md)'s fix without finding a fault.
+The same reader found that the harness of `crates/consensus`, which now also counts payloads in the records of an outage, demands no less, and read [bug 86](bugs/bug-86-confirmation-kept-to-one-node.md)'s fix without finding a fault.
 
 ## Stuck chains and renewals (bugs 42, 78 and 109)
 
@@ -534,7 +534,7 @@ An independent reader, who wrote none of these changes, compared each with its e
 An independent reader compared each with its earlier text.
 
 - `nor_do_delayed_replies_shut_out_those_who_share_the_strangers_gateway` sent the stranger's calls and the user's plainly from one address, which no node could tell apart. They now have two aliases, as a gateway gives them, and it runs with the gateway named and not.
-  Workload, times and demand are the same, and tests on real processes show that a gateway does give them: allowed. What is left of [bug 48](bug-48-outcome-allowance.md) has a new expected failure.
+  Workload, times and demand are the same, and tests on real processes show that a gateway does give them: allowed. What is left of [bug 48](bugs/bug-48-outcome-allowance.md) has a new expected failure.
 - `nor_from_a_reader_who_holds_two_heights` lost only `should_panic`, and `a_gateway_does_not_say_that_a_height_is_gone_because_its_page_is_late_or_must_wait` gained a case: as strict.
 - That reader added one call, sent as `CallFor`, to each round of the fuzzers' traffic, and gave the tests of delayed replies on real processes a variant with outer gateways. Neither changes what an existing test demands.
 
@@ -648,7 +648,7 @@ Two forms of it that spared a busy disk were found less strict, and were undone.
 Every test that changed or went was judged from its diff, listed below or not, by a reader who wrote none of the changes. Nothing was run.
 
 - **Weakened by accident, and restored.** Since 3f0c4b5e an epoch stands before the tag of a consensus message or record. So the fixtures kept one sample for all kinds of them, and the fuzzer only the newest eight messages.
-- **A failure that was put aside.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause. It has since been restored, and the system fixed ([bug 308](bug-308-lapsed-offers-restart-a-download.md)).
+- **A failure that was put aside.** `the_batches_of_a_long_download_wait_on_the_disk` is as strict with 75 MB as it was. But its first replacement, on a thin link, passed the limit by 1%, and was dropped with only a guess at the cause. It has since been restored, and the system fixed ([bug 308](bugs/bug-308-lapsed-offers-restart-a-download.md)).
 - **A little weaker.** `no_queue_loses_repeats_or_reorders_anything` no longer shows that its stories queued another tenant's call, which has since been restored. Version 7's backlog is now migrated in a test, but not run afterwards.
 - **Given up on purpose:** the allowance for outcomes, the fixed rate of a download, the bound on a busy stream's messages, and a start of two or three nodes beside a bad sector, which had never passed.
 - **`counts::`.** Two bounds rose, both of polls. The baseline that they subtract fell from 15 polls to 12.5, which explains it.
@@ -678,13 +678,13 @@ The second also demands that a quota is not written back. `the_operator_cannot_g
 
 ## Bug 201's expected failures
 
-`a_bad_sector_stops_counting_once_its_node_serves` is now an ordinary test. `a_small_subnet_starts_beside_a_bad_sector` demanded what [twice lost saved calls](bug-201-bad-sector-at-a-start.md).
+`a_bad_sector_stops_counting_once_its_node_serves` is now an ordinary test. `a_small_subnet_starts_beside_a_bad_sector` demanded what [twice lost saved calls](bugs/bug-201-bad-sector-at-a-start.md).
 `a_subnet_of_two_or_three_waits_for_a_bad_sector_and_loses_nothing` replaces it, with the same faults. `nodes_lose_nothing_to_sectors_that_cannot_be_read_at_a_start` now also restarts its bare quorum at the end.
 
 ## Types, timers, reads and keys, as an independent tester found them
 
 - **`tess`'s `stored_types::`.** The kit's tests cover the deleted cases as strictly, and with data in the cell, but for three. An item that comes back with another type, or as a library's, is restored in
-  `an_item_gets_its_name_back_with_another_type_only_once_its_bytes_are_gone`. A cell that is created after a conversion was deleted had lost its test, and was still converted twice ([bug 257](bug-257-conversions-were-lost.md)).
+  `an_item_gets_its_name_back_with_another_type_only_once_its_bytes_are_gone`. A cell that is created after a conversion was deleted had lost its test, and was still converted twice ([bug 257](bugs/bug-257-conversions-were-lost.md)).
   A changed method is no longer refused, by design, and its calls are shown to fail instead.
 - **`a_call_that_is_under_way_is_ended_in_the_type_that_it_began_with` was wrong.** It waited for ever if its call was interrupted between being kept and being sent. It now sends the same bytes again until they have run, and demands what it did.
 - **`tess_up_leaves_a_folder_alone_if_its_last_blocks_might_run_differently`** was weakened in 89d28551, which left the check of gas untested. It has its first form again.
@@ -733,7 +733,7 @@ keep their shares, workloads and demands. `large_states::` and the drills `big-s
 
 - **`an_inbox_of_version_8_is_overtaken_too`** and **`nor_do_another_tenants_cheap_calls_hide_the_cost_of_its_own`** make an old cell's row by cutting the later fields off a new one. They now cut the new last field too, and demand what they did.
   The second had not been told of the field before that one, and so had been cutting too little to make the row that it meant.
-- **`one_command_upgrades_all_cells_that_share_a_module`** demanded that a stranger's deployment end as "unknown", which is [bug 314](bug-314-the-wrong-key.md). It now demands an error that names the tenant, and still that no cell was changed.
+- **`one_command_upgrades_all_cells_that_share_a_module`** demanded that a stranger's deployment end as "unknown", which is [bug 314](bugs/bug-314-the-wrong-key.md). It now demands an error that names the tenant, and still that no cell was changed.
 - **`timers_are_counted_whether_they_are_set_or_due_or_held`** demanded a count of 3. It now demands that, and that the row's new field makes a search begin at the first timer.
 `a_list_of_version_9_is_dropped_and_its_rows_are_paid_for_once_more` marked new rows as version 9's, which the later migrations cannot read. Routing's `old_lists_go_and_the_old_memory_is_stated` replaces it.
 
@@ -756,7 +756,7 @@ Two tests counted the calls that [the reserve](sharing-a-block.md) let in, and n
 
 - `a_node_returns_though_the_calls_during_one_download_outgrow_its_memory` plays its story as before, and then again with the first pieces withheld for 10 s. Its probe must be reached in one of the two.
   `the_batches_of_a_long_download_wait_on_the_disk` now demands that probe too.
-- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bug-271-a-fast-clock-goes-round.md) makers follow a jump
+- `a_round_ends_though_every_maker_dated_its_block_by_a_clock_that_has_since_been_set_back` no longer reached the state in its name, since after [bug 271](bugs/bug-271-a-fast-clock-goes-round.md) makers follow a jump
   only after a round of votes. Trying 20 points of an idle round did not reach it either. It now plays its story as before, and again with one and two rounds between the jump and the slow disks. All must finalize in time and
   answer a call, and a skip block must end a round in one. It does so with two, when the parent is dated ahead too.
 
@@ -817,7 +817,7 @@ The renaming in 65f96082 changed no number or comparison. The sealer's test is g
 
 ### Two tests that are themselves wrong
 
-**The simulator's check in [bug 361](bug-361-lapsed-clock.md).** It means to follow rule T2, but lacks that an outvoted reading lapses. The promises exclude this case too. A replacement is as strict if:
+**The simulator's check in [bug 361](bugs/bug-361-lapsed-clock.md).** It means to follow rule T2, but lacks that an outvoted reading lapses. The promises exclude this case too. A replacement is as strict if:
 
 - it stops counting a peer only once its last heartbeat is 4 s old, and that clock has been over 500 ms from the hearer's median. It must work that out from the simulator's clocks, and not ask the node;
 - the lead is still capped by the (f + 1)th fastest clock;
@@ -834,7 +834,7 @@ A plain 3,072 would be weaker, since a leak could use whatever the cache leaves,
 - `a_format_from_the_future_is_refused_and_left_alone` gave format 2, which is now the present one. It gives 3.
 - `rot_in_a_run_that_would_be_moved_does_not_fail_the_checkpoint` had six branches. Those are now one record with the root, so their rot was found at the opening. It has eleven, and demands what it did.
 - `that_subnet_answers_within_5_s_if_the_node_was_away_for_longer` is expected to fail, for bug 149. After an absence of 45 s it now met its 5 s, so the node is away for 60.
-- `drill cold-state` states a width of 4, as [its load needs](bug-330-cold-state-collapses.md). Its load and limits are unchanged.
+- `drill cold-state` states a width of 4, as [its load needs](bugs/bug-330-cold-state-collapses.md). Its load and limits are unchanged.
 
 ## A byte order mark
 
@@ -851,7 +851,7 @@ The fuzzer's sample of a schema gained the digests that bug 259 had made necessa
 - For the same reason, `reports_votes_and_blocks_of_another_epoch_do_not_count…` votes for a child of its epoch's first block, where it took a child of the genesis. A new test demands that the latter is refused.
 - The signer's other tests only pass the blocks that it must now be shown.
 - A third of the simulator's seeds without a control now have handovers among their faults. The observer counts each epoch's votes apart, and takes a new epoch for progress, since heights above a last block are used twice.
-  It judges the times of all epochs by the present clocks ([bug 362](bug-362-clocks-of-an-ended-epoch.md)).
+  It judges the times of all epochs by the present clocks ([bug 362](bugs/bug-362-clocks-of-an-ended-epoch.md)).
 
 ## Previews are gone
 
@@ -926,7 +926,7 @@ Version 11 was recorded again before its release, after its messages had changed
 
 ## Invitations to the demo shop
 
-[Bug 197](bug-197-one-visitor-takes-every-account.md) is fixed, so its expected failure is now a test that must pass. Every page in the storefront's tests is opened by a link with an invitation. Their faults, timing and demands are the same.
+[Bug 197](bugs/bug-197-one-visitor-takes-every-account.md) is fixed, so its expected failure is now a test that must pass. Every page in the storefront's tests is opened by a link with an invitation. Their faults, timing and demands are the same.
 
 ## The festival's crowd starved its own provider
 
@@ -934,7 +934,7 @@ The first run of `drill festival --scenario small` was at a load average of 240,
 There, 64 buyers each polled their order ten times a second, and each checked its own certificates. Now a buyer reads its order once, and one client polls for all, from that height on. Every read must still show the order. The calls, the faults and the demands are the same.
 ## The check of block time, and two expected failures
 
-**The simulator's check lets an outvoted clock lapse** ([bug 361](bug-361-lapsed-clock.md)), on the three terms given under "Two tests that are themselves wrong". The cap by the (f + 1)th fastest clock is untouched.
+**The simulator's check lets an outvoted clock lapse** ([bug 361](bugs/bug-361-lapsed-clock.md)), on the three terms given under "Two tests that are themselves wrong". The cap by the (f + 1)th fastest clock is untouched.
 The check takes each clock from the peer's last heartbeat, so a liar's counts as it was claimed when the median is taken.
 
 **The tests of bugs 212 and 460 are no longer expected to fail.** The first is otherwise unchanged. The second allowed a refusal or a new number, and now demands that the newcomer serves.
@@ -942,7 +942,7 @@ The check takes each clock from the peer's last heartbeat, so a liar's counts as
 **The tests of old data** compare only the presence of a tenant's statement of usage, which version 11 added and which every block may change. One that replaces a member now shares its steps with the recorder.
 ## Outcomes that nobody heard, and one runner
 
-- The driver now completes a sale's record from the certified log ([bug 500](bug-500-unheard-outcomes.md)). A call that ran unheard used to break P3, P4 or P9. It is now replayed and checked like any other, and counts as unanswered, also for P7.
+- The driver now completes a sale's record from the certified log ([bug 500](bugs/bug-500-unheard-outcomes.md)). A call that ran unheard used to break P3, P4 or P9. It is now replayed and checked like any other, and counts as unanswered, also for P7.
   So a client that never hears fails a drill or a trial, as before, but no longer makes `onsale` exit with an error.
 - The gauntlet's trials use the drills' runner. Their traces, seeds and limits are the same. Unanswered events now come from the driver's report, where the gauntlet counted them again from the record. A trial needs a sale or gift by a person, where a bot's would do.
   Every drill has gained the gauntlet's check of the nodes' logs.
@@ -992,7 +992,7 @@ The fourth is `hostile`'s limit on replies, whose change had not been logged. It
 
 ## The simulator's check of votes reads the key store
 
-`Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bug-502-a-parent-from-the-checkpoint.md) and believed the replica. The outside check, which did not write the change, judged it as strict, and stricter for a change that is learned but not yet kept.
+`Logged` took an epoch's last block as kept once the replica showed it in a directory. It now reads the node's key store, at each start and sync, because the old check [failed a safe vote](bugs/bug-502-a-parent-from-the-checkpoint.md) and believed the replica. The outside check, which did not write the change, judged it as strict, and stricter for a change that is learned but not yet kept.
 
 ## Declared identities
 
@@ -1063,7 +1063,7 @@ Another reader found the three mended rows as strict, and so too the proof serve
 | Bug 1822's expected failure took any total but 0, and had lost its call of unknown outcome | It demands exactly 1. That case is **not restored** |
 | Bug 2025's case of an order is expected to fail | Listed as open |
 | The random story of overlapping outages counts no lost work once a call has failed as `Busy` | **Not mended** |
-| The tests of [bug 1921](bug-1921-cache-spread-over-threads.md) count the allocator's pages, so they no longer bound resident memory | Kept, since that depended on the scheduler. A sum of zero now fails, and the threads meet at a barrier. The count still needs a process for each test, as nextest gives |
+| The tests of [bug 1921](bugs/bug-1921-cache-spread-over-threads.md) count the allocator's pages, so they no longer bound resident memory | Kept, since that depended on the scheduler. A sum of zero now fails, and the threads meet at a barrier. The count still needs a process for each test, as nextest gives |
 
 The box office's tests changed with its references (bugs 2101 and 2210). Those that put a payment in the ledger now give it the order's new reference. The test of an unclear charge had let a numbered reference alone settle an order, and now demands that it does not.
 The event cell's tests seal a card to its true length, since a cancellation now uses that room.
@@ -1085,7 +1085,7 @@ A second reader, who did not write them, judged the changes to `forget`, `pages`
 | `the_handlers_of_one_upgrade_share_no_id_in_an_outbox` | It read `seq` out of the ids, which no longer have it. It still demands that all five entries are there |
 | `a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles` | Deleted. It demanded other bytes, and `a_post_has_the_largest_u64_as_a_number` the present ones. `posts.test.ts` tests the reader |
 | `bug_779_an_untyped_creator_cannot_swap_the_arguments_of_init` | Replaced by one that changes `init`. No types can show that a creator has swapped two variables of one type |
-| `bug_257_a_crate_that_has_lost_its_lock_and_kept_modules_cannot_drop_a_conversion` | Deleted, as [impossible](bug-257-conversions-were-lost.md) |
+| `bug_257_a_crate_that_has_lost_its_lock_and_kept_modules_cannot_drop_a_conversion` | Deleted, as [impossible](bugs/bug-257-conversions-were-lost.md) |
 | The other test of bug 257, and that of 276 | Moved to `kept_modules.rs`, with more cases. Both now expect the build to fail |
 
 A tester who wrote none of these checked them. The test of bug 775 still fails if two entries share an id, and the moved tests demand more than they did. The two deleted ones and 779's demanded what no build or type can know, or bytes that another test forbids.
@@ -1103,7 +1103,7 @@ that the old network then goes on to charge. We infer that cause from the count,
 | The client's model, and the simulator's dispatchers | They have a trusted time, so their schedules are as before. `present.rs` has those without |
 | `five_replicas_overrule_a_block_time_that_was_ahead` | Renamed. Its reads are 400 ms apart and not 200, since a block now overrules the estimate |
 | Bug 1610's | Renamed, and stricter: fresh from the second read on, and not the fourth |
-| `a_quorum_of_leavers_cannot_tell_a_client_where_to_start`, and `a_read_of_a_state_that_is_old_by_the_machines_date_is_marked` | They tested rules about the date. Replaced by those of [bug 463](bug-463-leavers-hide-the-newcomers.md), where the date is wrong too |
+| `a_quorum_of_leavers_cannot_tell_a_client_where_to_start`, and `a_read_of_a_state_that_is_old_by_the_machines_date_is_marked` | They tested rules about the date. Replaced by those of [bug 463](bugs/bug-463-leavers-hide-the-newcomers.md), where the date is wrong too |
 | Bug 810's two, and bug 27's two in `feeds.rs` | They tested the barrier, the 2 s and the window. Replaced by those in `replays.rs` |
 | `an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update` | Its read allows any age, since its pool has no time |
 | The liars of `old_states.rs` | They forge the time, so that the same assertions still reach the same guards. Bug 843's ignores that request, and its pool has a trusted time |
@@ -1120,7 +1120,7 @@ A reader who wrote none of these compared them, and TypeScript's, with version 1
 - **Bug 807's** keeps both assertions, and the delay only ensures its premise. But it no longer covers an export that finds a moment of rest among such timers, and nothing checks that file's sums.
 - **The liars that forge the time** are stronger, and those tests keep every assertion. The tests of bugs 825 and 1822 demand a verdict and exact totals, so they are stricter.
 - **Bug 171's** shows less than the expected failure asked, as SECURITY.md states.
-- **The simulator's and the model's trusted time** keep their schedules, but no random story has a client that must ask. That is how [bug 3051](bug-3051-a-gateway-never-learned-the-time.md) was missed.
+- **The simulator's and the model's trusted time** keep their schedules, but no random story has a client that must ask. That is how [bug 3051](bugs/bug-3051-a-gateway-never-learned-the-time.md) was missed.
 - **TypeScript's** keep their assertions, and that of the leavers gains a case. The watch that may only subscribe now allows states of any age, so it cannot show that fresh proofs at the usual 2 s cause no request. `time.test.ts` allows the same.
 
 ### Version 16: epochs and clocks
@@ -1128,7 +1128,7 @@ A reader who wrote none of these compared them, and TypeScript's, with version 1
 | Test | Change |
 |---|---|
 | `a_backup_of_an_earlier_epoch_is_restored_only_while_a_member_has_a_later_state` demanded the refusal that was bug 736 | `nodes_with_an_earlier_epochs_backup_wait_for_a_survivor_of_the_later_one` demands that they wait, and then have its calls. The expected failure now goes on until the subnet serves |
-| The simulator's `check_block_time` ([bug 2281](bug-2281-a-block-past-the-excuse.md)) | It waits longer by a maker's own lead for a slow disk, and by the life of its old readings. Its limit of 2 s is unchanged |
+| The simulator's `check_block_time` ([bug 2281](bugs/bug-2281-a-block-past-the-excuse.md)) | It waits longer by a maker's own lead for a slow disk, and by the life of its old readings. Its limit of 2 s is unchanged |
 | The expected failures of bugs 1321, 1560, 735 and 1631 demanded what is impossible or unwanted | Each now shows what SECURITY.md states. That of 1321 demands that the drift is counted |
 
 In TypeScript, the expected failures of bugs 463, 843 and 1164 became `time.test.ts` and three cases in `endings.test.ts`. The watch that may only subscribe now has a trusted time, since any other asks for one.
@@ -1177,7 +1177,7 @@ A reader who wrote none of them compared these with version 15's.
 | Execution's stories of restores, the simulator's `realign`, and both tests of false heads | They demand the same of every message, and both refusals |
 | `a_liar_cannot_make_realign_go_by_an_old_head` | As strict. Its liar now lies whatever the client has seen |
 
-That reader also replaced the unit test of a cut move ([bug 3010](bug-3010-a-cut-move-and-an-older-release.md)). The new one keeps every demand but an empty folder, which now holds the version's mark.
+That reader also replaced the unit test of a cut move ([bug 3010](bugs/bug-3010-a-cut-move-and-an-older-release.md)). The new one keeps every demand but an empty folder, which now holds the version's mark.
 The former expected failures of bugs 735, 1321 and 1631 now assert what SECURITY.md states, with the same inputs or more. They could not fail for a worse fault before either.
 ## Version 16: the maker's window
 
@@ -1185,7 +1185,7 @@ The window's top fell from 512 KiB to 384 KiB ([why](watching-streams.md)). So t
 Their bounds after a loss or a pause are the same, and the second block must now take twice as much as the first. No test in the simulator changed.
 ### The independent check of the tests of epochs and clocks in version 16
 
-- `check_block_time` was looser than it has to be, by up to 5 s after a majority's clocks were fast. [A stricter one](bug-2281-a-block-past-the-excuse.md) has replaced it. A third reader found that it excuses only a block whose own maker had heard wrong clocks, and by no more than the two rules allow.
+- `check_block_time` was looser than it has to be, by up to 5 s after a majority's clocks were fast. [A stricter one](bugs/bug-2281-a-block-past-the-excuse.md) has replaced it. A third reader found that it excuses only a block whose own maker had heard wrong clocks, and by no more than the two rules allow.
 - Bug 736's replacement is as strict: the restored nodes must not serve, and the survivor's calls must be there. The old test's restore of a single node is in the first test of `earlier_epochs::`.
 - The tests of bugs 735, 1560 and 1631 keep their steps and assert the opposite, which is what SECURITY.md states. That of 1631 also demands that the rival chain is obeyed.
 - Bug 1321's expected failure had the inputs of a test that still passes, and demanded the opposite. Nothing is lost with it.
@@ -1213,7 +1213,7 @@ Someone who did not write it has read it, and found it as strict.
 
 ## Version 17: the liars of the fork stories
 
-The `fork::` stories cut each honest node off from all but three peers, and need its first votes for many seconds. Since [bug 190](bug-190-clocks-of-absent-nodes.md#the-fix-of-the-rest)'s fix, a node that reads fewer than f peers' clocks is slow to cast those.
+The `fork::` stories cut each honest node off from all but three peers, and need its first votes for many seconds. Since [bug 190](bugs/bug-190-clocks-of-absent-nodes.md#the-fix-of-the-rest)'s fix, a node that reads fewer than f peers' clocks is slow to cast those.
 The four liars now answer each honest node's heartbeat with the true time, at least once a second, as real ones could. That only helps the attack. Every step, limit and assertion is unchanged, and the control still forks.
 Someone who did not write it has read it, and found it as strict.
 
@@ -1253,7 +1253,7 @@ A reader found two more changes that made them weaker, and both were undone: the
 
 - The drill `cold-state` ran for 90 s on a fresh store, which [ended before cleaning began](aged-stores.md). It now runs for 300 s on an aged one. It keeps every limit, and has three more.
 - Two tests of cold proofs counted the tasks that were given to a pool of threads, at most 128. A thread now has many proofs, so they bound the proofs that are finished in one round by the same 128.
-- `a_cache_keeps_near_a_budget_that_two_blocks_fill` is no longer expected to fail ([bug 713](bug-713-replay-outgrows-the-budget.md)). Its body is unchanged.
+- `a_cache_keeps_near_a_budget_that_two_blocks_fill` is no longer expected to fail ([bug 713](bugs/bug-713-replay-outgrows-the-budget.md)). Its body is unchanged.
 
 ## Version 17: one way to dial
 
@@ -1283,7 +1283,7 @@ These are in `crates/state/tests/state`. [The layout](pages-and-twigs.md) moved 
 | `a_reader_keeps_what_it_has_found…` | It wants 30,000 records read in place of 100,000, as the sign that much was evicted. A key now takes one or two |
 | `unpaid::no_message_waits_5_s_for_a_disk_that_is_slower…`, of `execution` | It was expected to fail, and now passes as it is. A new case with reads of 1 ms is expected to fail |
 | `dry_runs::a_block_hardly_waits_for_the_disk…`, of `execution` | Its control wants 250 records in place of 500, for the same reason. The bound of a twentieth stays |
-- `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` came to pass by chance, while [bug 1901](bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) is open. Its case is now a test that must pass, and one with a slower disk is expected to fail.
+- `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` came to pass by chance, while [bug 1901](bugs/bug-1901-a-bare-quorum-waits-for-a-checkpoint.md) is open. Its case is now a test that must pass, and one with a slower disk is expected to fail.
 - Three tests of `gas.disk` in `unpaid.rs` expected over 20,000 gas for a cold key. [That is now the most](gas-for-leaves.md), so two bound the count of priced reads on both sides, and one from below.
 
 ## Gateways with threads
@@ -1425,7 +1425,7 @@ These follow [the new rules](orders-that-only-permit.md). Seven tests that were 
 
 | Test | Change |
 |---|---|
-| "keeps to its budget of dials, ..." | Its limit is 7 again, as it was before it was loosened to 21. [Bug 125](bug-125-more-connections-and-dials.md#seven-dials-in-55-s) says what that leaves |
+| "keeps to its budget of dials, ..." | Its limit is 7 again, as it was before it was loosened to 21. [Bug 125](bugs/bug-125-more-connections-and-dials.md#seven-dials-in-55-s) says what that leaves |
 | "a second browser signs in with a passkey, ..." | The first browser pressed Buy after it was signed out, which the page no longer allows. It now presses it before, and its call is held until after. The wallet must refuse it with the same words |
 | `a_key_of_version_14_opens_without_a_time` | It rewrote a new key's file, which is now a pack. It now writes the files of versions 14 and 16 itself, and also demands that the key stays its person's, and can be destroyed |
 | "a second tab does not replace a passkey ..." | It failed once, because it took a closed tab's lock to be free at once. It now waits for that lock, and demands the same |

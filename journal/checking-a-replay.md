@@ -3,7 +3,7 @@
 ## The problem
 
 A client holds a certificate as soon as n - f shares meet on one node. No disk held any trace of that until the next checkpoint, up to a minute later. After a restart of all nodes, each
-executed those blocks again, compared the result with nothing, and signed the next height. So any slip of determinism rewrote the past in silence. [Bug 700](bug-700-replay-reverses-a-call.md) was one.
+executed those blocks again, compared the result with nothing, and signed the next height. So any slip of determinism rewrote the past in silence. [Bug 700](bugs/bug-700-replay-reverses-a-call.md) was one.
 
 ## What to keep on disk
 
@@ -52,10 +52,10 @@ A setting in node.toml would be left there, and switch the check off for ever. S
 
 ## Cost and limits
 
-A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one. Slow disks therefore share it with a vote ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
+A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one. Slow disks therefore share it with a vote ([bug 1324](bugs/bug-1324-header-sync-on-slow-disks.md)).
 
 A liar can deny what it signed, and a node with a rewound disk does so in good faith. With n - f nodes replaying wrongly, and enough others that never signed, that frees them. A wiped node is not bound at all.
-If all nodes replay wrongly from older checkpoints, and one has a checkpoint past the slip, they fetch its snapshot. At first nothing made sure of that ([bug 1323](bug-1323-disowned-nodes-never-fetch.md)).
+If all nodes replay wrongly from older checkpoints, and one has a checkpoint past the slip, they fetch its snapshot. At first nothing made sure of that ([bug 1323](bugs/bug-1323-disowned-nodes-never-fetch.md)).
 
 ## A damaged log denies nothing that it may have lost
 

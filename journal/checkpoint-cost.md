@@ -5,7 +5,7 @@
 In `onsale --scale 0.6`, 104 nodes wrote 454 MB/s to one disk, which was all that it could take. About 280 of that were checkpoints. Votes' syncs waited behind them, and holds took 2.1 s with a third of the cores idle.
 
 - A checkpoint was due after 1.5 billion gas, so that a restart replays for 3 s at most. But gas is priced for the worst case on one thread. A call of the sale counted as 45 µs, and took 11.
-  A [cold call](bug-330-cold-state-collapses.md) counted as 270 µs, and a wide subnet's blocks as if they ran on one thread.
+  A [cold call](bugs/bug-330-cold-state-collapses.md) counted as 270 µs, and a wide subnet's blocks as if they ran on one thread.
 - All nodes count the same gas from the same lull, so all wrote at the same height.
 - The executing thread copied every changed leaf, and gave the writer 1 MiB at a time. Each part waited for a block, so a busy node saved 20 MB a second.
 

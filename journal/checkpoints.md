@@ -14,7 +14,7 @@ encodes 1 MiB at a time and the writer writes and syncs each part: **a median of
 worst** in some 1,800. That also bounds the buffer, and lets the disk set the pace. When unsaved nodes fill half the
 memory budget the parts are eight times larger, and one took 18 ms.
 
-Nodes are appended to segments, children first, and branches in [runs](bug-79-one-message-waits-for-the-disk.md). The last part writes a manifest, to each of two files in turn, and only
+Nodes are appended to segments, children first, and branches in [runs](bugs/bug-79-one-message-waits-for-the-disk.md). The last part writes a manifest, to each of two files in turn, and only
 then removes segments. A leaf's checksum is its hash; a branch adds a CRC, since no hash covers its children's places.
 
 ## Cleaning

@@ -51,7 +51,7 @@ With faults, `onsale --subnets 2 --nodes 4 --scale 0.06 --live --cold --memory-m
 
 ## Measured again
 
-With [fewer checkpoints](checkpoint-cost.md) and the fix of [bug 331](bug-331-old-versions-fill-memory.md), 10 million cold rows took 7,500 calls and 15,000 reads a second at p99s of 160 and 159 ms. Those are two spans of 10 s in one run,
+With [fewer checkpoints](checkpoint-cost.md) and the fix of [bug 331](bugs/bug-331-old-versions-fill-memory.md), 10 million cold rows took 7,500 calls and 15,000 reads a second at p99s of 160 and 159 ms. Those are two spans of 10 s in one run,
 on a separate machine, from rest. A restart took 0.7 s.
 
 Reads alone came to 31,595 a second again, and made 42,800 reads of a disk that gave 101,000. Four runs on two builds agree within 2%, which points to a limit on one connection, and not to the disk.
@@ -68,7 +68,7 @@ The target is 80%. An earlier run with an unoptimised client, on the same machin
 
 These ran once at bf0a66cc, side by side on a separate 32-core EPYC VM.
 
-`onsale --subnets 1 --nodes 1 --scale 0.125 --cell-kib 4880 --users 1750000 --live --cold --width 4` met the first row for 60 s. Holds took **185 ms** in the worst window, where they had taken [1,150](bug-330-cold-state-collapses.md),
+`onsale --subnets 1 --nodes 1 --scale 0.125 --cell-kib 4880 --users 1750000 --live --cold --width 4` met the first row for 60 s. Holds took **185 ms** in the worst window, where they had taken [1,150](bugs/bug-330-cold-state-collapses.md),
 and buys 224. The node used 2.1 cores and 3,158 MiB, and wrote 2.7 KB a call with its log. Both the price of an opening (rule G10) and checkpoints had changed, and we cannot say what each gained.
 
 **The copy failed.** A subnet of two had 10 GB of live rows, disks in memory, no load and `--link-mbit 1000`. One node was wiped, fetched at **22%** of its link, and had not finished when the run ended after 170 s. The subnet had no quorum
@@ -76,7 +76,7 @@ meanwhile, so the one call went unanswered, and the checker reported one violati
 
 ## What is left
 
-- **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bug-79-one-message-waits-for-the-disk.md) stays open.
+- **A handler whose reads depend on each other, or that needs more than the dry run's gas, still reads one row at a time.** So [bug 79](bugs/bug-79-one-message-waits-for-the-disk.md) stays open.
 - A node that has just started dry-runs every call until its rows are warm, and so uses more CPU while it catches up. That has not been measured on a machine that is short of CPU.
 - Timers, and messages from other subnets, are not dry-run. Nor is a row that a call finds only through what an earlier call of its block wrote.
 - The proof of an old outcome, for a call that is sent again, still waits for the disk on the sockets' thread.

@@ -18,7 +18,7 @@ which four nodes fill, so part of this needs a machine for each node: does the a
 3. **A download was the slowest way back.** After 8 s away, a node began one in six runs of six, and took 15 to 21 s to reach its height by either way. Fetching what has changed reads each changed page at the source, and opens it again at the node, on the thread that the replay needs.
    After 16 s away, with the files in the page cache, a download and then a replay took 8.2 s, and the replay alone 6.5.
 4. **A node that had been paused always fetched,** since its own pause counted as a wait for blocks. A test of the new rule showed that.
-5. **An excess of memory voided all prefetching.** A replay holds several versions, and no branch was evicted while another shared its children ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)).
+5. **An excess of memory voided all prefetching.** A replay holds several versions, and no branch was evicted while another shared its children ([bug 3101](bugs/bug-3101-cold-rewrites-overshot-the-cache.md)).
    At 128 MiB over, every reservation was void, though they were not the cause. Blocks then waited for 4,000 to 21,000 records a second, and the node fell further behind. Reservations are now void only for an excess that they may be causing.
 6. **Prefetched records were lost on their way to the cache.** A sweep between two reads' records could free the cold node below which the second belonged. And the mailbox held 32 MiB, which two large blocks fill. A test shows the first. The second we found by reading.
 

@@ -41,9 +41,9 @@ and hashing (1,048 and 1,053), side by side on a busy machine. A witness of one 
 ## What it gained
 
 - K5's lock and its 100 lines of handing over are gone, and so is J13's rest for pieces. Slices and pieces have a worker each.
-- In the simulator, a node that returns beside a busy writer serves within 10 s. That test had been expected to fail ([bug 149](bug-149-behind-a-busy-subnet.md)).
-- A retained height outlasts a reset of the state ([bug 210](bug-210-damage-drops-retained-heights.md)).
-- The quicker downloads uncovered [bug 290](bug-290-slowed-node-never-fetches.md).
+- In the simulator, a node that returns beside a busy writer serves within 10 s. That test had been expected to fail ([bug 149](bugs/bug-149-behind-a-busy-subnet.md)).
+- A retained height outlasts a reset of the state ([bug 210](bugs/bug-210-damage-drops-retained-heights.md)).
+- The quicker downloads uncovered [bug 290](bugs/bug-290-slowed-node-never-fetches.md).
 
 ## What is left
 

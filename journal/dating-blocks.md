@@ -3,7 +3,7 @@
 ## The problem
 
 A voter cannot tell a block that travelled for 4 s from one that a liar dated 4 s back. Voters used to allow 1 s and the lag of their (f + 1)-th slowest peer. So beside one slow honest node,
-f liars could widen the window at every voter ([bug 23](bug-23-long-timers.md)). Rules N9 and A9 protected calls, by notices of each batch, but not stream slices or timers.
+f liars could widen the window at every voter ([bug 23](bugs/bug-23-long-timers.md)). Rules N9 and A9 protected calls, by notices of each batch, but not stream slices or timers.
 A message from another subnet could run at a block time 4 s before it was sent.
 
 ## Options

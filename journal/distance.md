@@ -45,7 +45,7 @@ The changes of the second row were not run apart, so only the model says what ea
 **What we got wrong.** A pool that uses one replica widens to f + 1 whenever a request is overdue. A request to a far replica was always overdue, so pools stayed wide. London's looks had a p99 of 148 ms, which is Virginia's distance.
 Patience now allows for distance. And where the next replicas are far, they get one request in 128 in place of an equal share. That is evidence enough to hedge on, and stays out of a p99.
 
-We did not see [the spike](bug-341-honest-rivals.md) again, and do not know its cause. It came at 31 s, when checkpoints are due, so we suspect those.
+We did not see [the spike](bugs/bug-341-honest-rivals.md) again, and do not know its cause. It came at 31 s, when checkpoints are due, so we suspect those.
 
 `drill world --scenario world` then passed, with holds of 1,060 ms and buys of 2,288. At equal distances, `--rtt 150` gave 801 and 1,939, and `--rtt 300` 1,568 and 3,524.
 

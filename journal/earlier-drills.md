@@ -16,7 +16,7 @@ Each run had a 32-core EPYC VM to itself, and a build without link-time optimisa
 |---|---|---|
 | `blackout`, `bad-disks`, `comebacks`, `fresh-keys`, `greedy-tenant`, `slow-execution`, `ceremony` | protocol version 6 | passed |
 | `weak-makers`, `storms`, `hostile`, `watchers`, `many-modules`, `big-state` | version 7 | passed |
-| `browsers` | version 7; ad420a4 | **missed**, with a map in 12.1 s ([bug 124](bug-124-long-reads-began-again.md)); passed, with 6.8 s |
+| `browsers` | version 7; ad420a4 | **missed**, with a map in 12.1 s ([bug 124](bugs/bug-124-long-reads-began-again.md)); passed, with 6.8 s |
 | `storms` | ad420a4 | passed |
 | `far-behind` | b746af0 | passed: serves after 5.4 s, 50,011 heights behind; 6.8 s, 5,002 behind; 7.1 s, wiped |
 | `blackout`, `bad-disks`, `comebacks`, `fresh-keys`, `greedy-tenant` | cc76057 | passed |
@@ -98,7 +98,7 @@ that gives 20,000 reads a second for each node. The drill reports what it gives,
 
 The lines Europe and World on two subnets of 13 at 15,000 calls/s, for 60 s each. The scenarios `europe` and `world` are held to the first row, at the worst site.
 In `europe-faulty` and `world-faulty` the first four sites are down from 10 s to 45 s, and the second row applies. `--scenario NAME` plays only one.
-In the full form, `europe` has passed once. **`world` [missed its row in one window](bug-341-honest-rivals.md), and the two with faults have not run.**
+In the full form, `europe` has passed once. **`world` [missed its row in one window](bugs/bug-341-honest-rivals.md), and the two with faults have not run.**
 
 ## thin-links
 
@@ -217,7 +217,7 @@ M3); the drill holds empty ones to it too. Limits are judged for each fault and 
 | 5, full blocks | 91% | 0.51 | 0.46 | 2 | 1.01 | passed |
 
 Runs 1 to 4 had rounds of 120 ms. With today's, admission keeps blocks from being full, so the drill is now played twice: as above, and at a pace of 150 ms with the sound nodes
-filling blocks past admission and the weak ones 250 ms late. [Bug 69](bug-69-blocks-not-full.md) has the reasons, and three runs that failed before that.
+filling blocks past admission and the weak ones 250 ms late. [Bug 69](bugs/bug-69-blocks-not-full.md) has the reasons, and three runs that failed before that.
 
 The drill does not judge waits or catch-up. On links this full, in runs 1 and 2 holds waited up to 5.1 and 7.6 s,
 and a repaired node took up to 12.9 and 16.4 s to serve again. In run 3 these were 1.3 s and 7.5 s.
@@ -443,4 +443,4 @@ That run passed. The subscribers verified 7.8 million updates of 3.8 KB, and non
 | `browsers` | busy, at a load average of up to 337 | **missed** three limits on waits: holds took 1,725 ms (1,000). All calls were slow for four seconds in which no node's fault changed, the pooled driver's too. Reads met every limit |
 | `greedy-tenant` | busy, but ahead of the other work | `neighbour` passed at 2aa230a9: holds took 682 ms (1,000) and buys 1,483 (2,000). The neighbour rewrote 9.95 MB/s (5), and burnt 227 million gas a second (150). On machines short of CPU it **missed**, with holds of 1,118 to 1,628 ms |
 | `slow-subnet` | busy, but ahead of the other work | **Missed** one limit at 2aa230a9: a node's memory grew by 12.5% (10). Holds that do not need that subnet took 919 ms (1,000), and [7,770 in an earlier run](slow-subnet.md#version-11) |
-| `hostile` | at a load average of 20 to 100, ahead of the other work | **missed** one limit: that on `replies`, which has [since been replaced](changed-tests.md#large-replies-in-the-hostile-drill). Holds took 501 ms (1,000), and the record passed. Two runs of `replies` and `suspended` alone, at a load average of about 100, **missed** the waits: holds took 1,256 and 6,672 ms, and the second failed 800 subscribers. On a far busier machine, a run of its last 15 attacks left 376,383 events unanswered, and its record had [33 violations](bug-500-unheard-outcomes.md) |
+| `hostile` | at a load average of 20 to 100, ahead of the other work | **missed** one limit: that on `replies`, which has [since been replaced](changed-tests.md#large-replies-in-the-hostile-drill). Holds took 501 ms (1,000), and the record passed. Two runs of `replies` and `suspended` alone, at a load average of about 100, **missed** the waits: holds took 1,256 and 6,672 ms, and the second failed 800 subscribers. On a far busier machine, a run of its last 15 attacks left 376,383 events unanswered, and its record had [33 violations](bugs/bug-500-unheard-outcomes.md) |

@@ -28,4 +28,4 @@ Each prefetched record now adds 20,000 to that bound, which would have counted t
 
 ## What is left
 
-A unit of gas stands for a nanosecond, and a read for 20,000. A read that no dry run has foreseen took 80 to 145 µs on our disk, so a block of those takes four to seven times its gas ([bug 79](bug-79-one-message-waits-for-the-disk.md)).
+A unit of gas stands for a nanosecond, and a read for 20,000. A read that no dry run has foreseen took 80 to 145 µs on our disk, so a block of those takes four to seven times its gas ([bug 79](bugs/bug-79-one-message-waits-for-the-disk.md)).

@@ -13,7 +13,7 @@ Only the last was built.
 |---|---|
 | A larger constant | Every subnet's full blocks would take longer, and so would every call behind a hostile tenant's |
 | Gas in proportion to the time since the parent, and nothing else | It feeds on itself. A node that `flow.checkpoint` slows rests 667 ms after a full block, which would earn the next three times the gas. Six such blocks would take 12 s, where 4 are allowed. Slow machines would do the same |
-| Charge less for the disk, since it is prefetched | A handler can outrun its dry run, and then reads one row at a time ([bug 44](bug-44-unpaid-disk.md)) |
+| Charge less for the disk, since it is prefetched | A handler can outrun its dry run, and then reads one row at a time ([bug 44](bugs/bug-44-unpaid-disk.md)) |
 | Gas in proportion to the maker's round trip | A far or delayed maker and its voters would disagree, and lose rounds |
 | **The maker asks, voters may refuse, and execution grants only what the time since the parent has earned** | Chosen (`gas.long-rounds`) |
 

@@ -38,5 +38,5 @@ those, and a new subnet can be given the whole chain.
 - A subnet cannot know that a tenant exists elsewhere. Where it is absent, the operator can admit another key under its number at once.
 - Any one governor can call the operator's manager, which runs first in each block. So one can load a subnet until the others remove it.
 - The operator could end a hostile tenant's endless chain by taking the tenant. That tenant can now veto, so such a chain goes on at the rate that a suspension allows.
-- Chains that have parted cannot be joined, except a tenant's by a recovery. [We tried a merge](bug-1631-parted-chains.md).
+- Chains that have parted cannot be joined, except a tenant's by a recovery. [We tried a merge](bugs/bug-1631-parted-chains.md).
 - Over f nodes can keep a veto out of the blocks for a week, as they can any call.

@@ -14,7 +14,7 @@ The design that was checked:
 
 ## What the model found
 
-**The signer does need one more rule.** Rule S8 repairs a node by a final block *above* the round of its start, which leaves any rival of that round behind for good ([bug 28](bug-28-later-liar.md)).
+**The signer does need one more rule.** Rule S8 repairs a node by a final block *above* the round of its start, which leaves any rival of that round behind for good ([bug 28](bugs/bug-28-later-liar.md)).
 No block of the old epoch is ever final above B, so a node that lost its disk in B's round is repaired by a block of the new epoch. That moves no mark in the old one:
 
 1. A votes to finalize B, loses its disk, and votes for a rival X. So does one other node.
@@ -53,7 +53,7 @@ With every history of a one-chain old epoch before the third row, the search did
 ## What it does not cover
 
 - Two chains in both epochs at once, a second handover, and more than one replaced seat. One leaver and one rewound node make no quorum, but four leavers of 13 with four new liars and a rewound node would.
-- Two roots for B, which is [bug 212](bug-212-second-header-at-a-stop.md), and progress.
+- Two roots for B, which is [bug 212](bugs/bug-212-second-header-at-a-stop.md), and progress.
 - How the signer knows that a block descends from B. Today it sees only the hash of a parent, or of a block to confirm. It must be shown the blocks, or that rule would rest on its caller.
 
 ## For whoever builds it

@@ -12,7 +12,7 @@ through the record. On a machine that was short of CPU, the pace had stretched f
 | Two rounds that a new signer may not finalize, each at the pace | 255 |
 | The third round | 170 |
 
-Calls between subnets lost some 300 ms more before the stream moved again, and calls at a leaver waited until it was killed ([bug 550](bug-550-a-leaver-kept-its-callers.md)).
+Calls between subnets lost some 300 ms more before the stream moved again, and calls at a leaver waited until it was killed ([bug 550](bugs/bug-550-a-leaver-kept-its-callers.md)).
 
 ## Replacing members
 
@@ -49,7 +49,7 @@ The slowest calls are gifts whose first message was in one of the old epoch's la
 
 ## Seeds
 
-`cargo xtask sim --handovers`, from seeds 4700480 and 4800000, passed 1,373 seeds before these changes, 1,190 at 2feaf33c and 470 at c1127a7a. None failed. From 4900000, at b7efe600, 1,152 more passed and [one failed](bug-502-a-parent-from-the-checkpoint.md). No seed changes the release or adds a subnet.
+`cargo xtask sim --handovers`, from seeds 4700480 and 4800000, passed 1,373 seeds before these changes, 1,190 at 2feaf33c and 470 at c1127a7a. None failed. From 4900000, at b7efe600, 1,152 more passed and [one failed](bugs/bug-502-a-parent-from-the-checkpoint.md). No seed changes the release or adds a subnet.
 
 ## Not built
 

@@ -25,7 +25,7 @@ A network was frozen at its founding. A member that left, or whose key leaked, u
 - **Liars of two committees can add up.** Four old ones may have attested to a batch, and a newcomer makes the fifth. A replaced seat's attestations and offers are dropped.
 - **Peers drop the batches of an epoch that they have yet to enter,** and an author's next turn may be 13 rounds away. So a node seals nothing until a quorum has reported in the new epoch.
 - **An empty round became dearer** by one row read, for the activation. The simulator's counts caught it, and the executor now remembers that row.
-- [Bug 360](bug-360-wrong-share-for-a-last-block.md).
+- [Bug 360](bugs/bug-360-wrong-share-for-a-last-block.md).
 
 ## Figures
 
@@ -49,7 +49,7 @@ of a busy machine, so the differences are no more than hints.
 | The same | 29 | 0.54 s | 579, 1,321 | 916, 1,256 |
 
 The pause is under a second, of which the last checkpoint takes 50 ms. But a few calls wait about 2 s longer than that. We first blamed the client's doubling pause, and that was not all of it.
-The cause was [bug 442](bug-442-calls-slept-through-a-switch.md). We did not find why all buys were slow in the second run.
+The cause was [bug 442](bugs/bug-442-calls-slept-through-a-switch.md). We did not find why all buys were slow in the second run.
 
 ## A second release to test with
 
@@ -69,7 +69,7 @@ Each line is one run of two subnets of 13 at 6,000 calls/s, with the quick profi
 | `members` | Load average | Added to the longest call, ms: renewal; four dead; four, four and one running | Longest wait | Worst p99: hold, buy |
 |---|---|---|---|---|
 | As first run | 29 to 54 | 338; 411; 489, **1,234**, 163 | 2,356 | 808, 1,700 |
-| After [bug 441](bug-441-streams-after-a-handover.md), and others' work on rounds | 126 | 273; 383; 330, **787**, 271 | 2,039 | 596, 1,235 |
+| After [bug 441](bugs/bug-441-streams-after-a-handover.md), and others' work on rounds | 126 | 273; 383; 330, **787**, 271 | 2,039 | 596, 1,235 |
 
 The slowest calls are gifts that cross between the subnets four times. In the second miss no stream stalled, but rounds took up to 235 ms, against 60 just after. Replacing four running members leaves a bare quorum,
 so the figure holds the cost of four sudden faults besides that of the handover. We did not separate the two.
@@ -78,16 +78,16 @@ so the figure holds the cost of four sudden faults besides that of the handover.
 |---|---|---|
 | As first run | 36 to 46 | **2,646**, **2,675**, 2,266 |
 | With late copies logged | 100 to 126 | 2,490, **2,888**, **2,586** |
-| The same nodes, and a driver with the fix for [bug 442](bug-442-calls-slept-through-a-switch.md) | 119 to 160 | 1,206, 1,743, 2,144 |
+| The same nodes, and a driver with the fix for [bug 442](bugs/bug-442-calls-slept-through-a-switch.md) | 119 to 160 | 1,206, 1,743, 2,144 |
 | The same | 94 to 100 | 1,034, 1,953, 2,364 |
 
-The first run of `lost-machines` found [bug 440](bug-440-one-reader-of-a-backup.md). In the second, the files were back after 0.8 s, all 13 served 3.3 s later, and the longest call took 3.9 s.
+The first run of `lost-machines` found [bug 440](bugs/bug-440-one-reader-of-a-backup.md). In the second, the files were back after 0.8 s, all 13 served 3.3 s later, and the longest call took 3.9 s.
 
 [Later work](handover-pause.md) shortened both pauses.
 
 ## Seeds
 
-A third of the simulator's seeds have handovers. Seeds 1000 to 1239, 2000 to 2449 and 3000 to 3399 were run as the work went on, and all passed but [2063](bug-361-lapsed-clock.md).
+A third of the simulator's seeds have handovers. Seeds 1000 to 1239, 2000 to 2449 and 3000 to 3399 were run as the work went on, and all passed but [2063](bugs/bug-361-lapsed-clock.md).
 The liars there lie in each epoch as they always have. None has a strategy for the handover itself, and nobody but its author has attacked it.
 
 Probes showed that chance seldom cut the power in a handover's short steps, so the nemesis now aims a cut at a drawn step. Both sets of 500 seeds passed, and so many of them reached each probe:

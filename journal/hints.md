@@ -9,7 +9,7 @@ Three of a hold's seven trips are consensus, and one carries the shares. Two are
 |---|---|
 | Voters complete a block with the batches that were sealed as it was made | Reasoned about. One late batch would split the round, and votes on a prefix would change the signer |
 | A block in every trip, on a parent that is not yet notarized | Reasoned about. Three times the signatures, headers and hashing, on machines that are short of CPU already |
-| Execute on a finalization, and let the certificate be the third vote | Reasoned about. It hides 15 ms whenever a node is slow, but executes a block that is [not yet final](bug-28-later-liar.md) |
+| Execute on a finalization, and let the certificate be the third vote | Reasoned about. It hides 15 ms whenever a node is slow, but executes a block that is [not yet final](bugs/bug-28-later-liar.md) |
 | Several small batches a round, the first copy to the maker | By arithmetic 5 ms, for several times the batches |
 | Pools learn the ranks and the beat, and aim at the maker | The plan that we [had turned down](missed-blocks.md). It needs a forecast two rounds ahead, from a source that may lie |
 | **Each maker invites calls for itself** | Chosen. The pool keeps no clock and no ranks, and a liar can speak only for itself |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node and a backup both inferred "same chain" from gaps in time ([bug 235](bug-235-another-chain-adopted.md), [bug 730](bug-730-refresh-took-another-chain.md)). That misses a short gap, a forgotten one, and clocks that were set back.
+A node and a backup both inferred "same chain" from gaps in time ([bug 235](bugs/bug-235-another-chain-adopted.md), [bug 730](bugs/bug-730-refresh-took-another-chain.md)). That misses a short gap, a forgotten one, and clocks that were set back.
 The simulator showed the last two: the only node with a saved call took the other chain's snapshot.
 
 ## Options
@@ -24,4 +24,4 @@ We had hoped to delete the gaps. A client holds only a header, which names no ma
 
 ## Cost
 
-Eight bytes in each block, one write of 16 bytes for each block, and at most 16 KB of state for each seat. With [bug 735](bug-735-randomness-repeated.md)'s row, an empty round reads 17 rows, so its bound in the simulator's `counts` rose from 14 to 18.
+Eight bytes in each block, one write of 16 bytes for each block, and at most 16 KB of state for each seat. With [bug 735](bugs/bug-735-randomness-repeated.md)'s row, an empty round reads 17 rows, so its bound in the simulator's `counts` rose from 14 to 18.

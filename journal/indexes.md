@@ -6,7 +6,7 @@ An index that is silently incomplete or stale gives wrong answers, so the design
 
 | What defines an index | Verdict |
 |---|---|
-| Any function of the row, with a digest of its source | An edit to a function that it calls changes the order unseen, as with [conversions](bug-660-what-a-conversion-uses.md) |
+| Any function of the row, with a digest of its source | An edit to a function that it calls changes the order unseen, as with [conversions](bugs/bug-660-what-a-conversion-uses.md) |
 | Any function, and build it again at each upgrade | Every deploy would take each index away for as long as its map takes to walk |
 | **A list of fields** | Chosen. The definition is then the type of the index's keys, and replicas already refuse to change that. A computed order needs a field that holds it |
 

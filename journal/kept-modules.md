@@ -3,7 +3,7 @@
 Its upgrades in between, its silence about edits and its pinning of old locks caused six bugs. [One upgrade through kept modules](one-upgrade-through-kept-modules.md) replaced those parts.
 
 A cell that skips a release used to run that release's conversions from the newest module, so any edit to them gave it other values than its peers had. Bugs 16, 276, 480, 570 and 660 were each mended by reading more source text.
-A tester then found eleven more such edits in an hour (bugs [780](bug-780-conversion-followed-its-constant.md), [783](bug-783-lock-missed-changes.md) and [784](bug-784-old-conversion-changed-unseen.md)).
+A tester then found eleven more such edits in an hour (bugs [780](bugs/bug-780-conversion-followed-its-constant.md), [783](bugs/bug-783-lock-missed-changes.md) and [784](bugs/bug-784-old-conversion-changed-unseen.md)).
 
 | Option | Why, or why not |
 |---|---|
@@ -12,7 +12,7 @@ A tester then found eleven more such edits in an hour (bugs [780](bug-780-conver
 | Have replicas remember the first module | A subnet may never have had it. |
 | **Keep the first module beside the lock, and upgrade through it** | Chosen. It needs no judgement of code at all. |
 
-## The objections of [bug 660](bug-660-what-a-conversion-uses.md)
+## The objections of [bug 660](bugs/bug-660-what-a-conversion-uses.md)
 
 *After `tess dev` has run a conversion, every edit makes another module, so nearly every deploy would be refused.* Nothing is refused now, because `tess` takes the cell through the kept module by itself.
 But that would be worse if `tess dev` pinned: production would run a half-written save. So `tess dev` releases nothing. It notes its modules as drafts, and the first build or deploy after it is the release.
@@ -24,7 +24,7 @@ Files beside it would be lost on the way to a server. A section inside the modul
 
 ## What the design itself put at risk
 
-- **A cancelled or failed module would run in the place of its correction,** since the line must be written before sending ([bug 782](bug-782-stopped-deploy-recorded-no-lock.md)). So a line says `sent` until a cell is seen to take its module.
+- **A cancelled or failed module would run in the place of its correction,** since the line must be written before sending ([bug 782](bugs/bug-782-stopped-deploy-recorded-no-lock.md)). So a line says `sent` until a cell is seen to take its module.
   A certified refusal takes it back. Otherwise a later release goes through it only if some cell runs it. `tess cancel-upgrade` also notes the module, which covers one that came as a file. In both cases the owner is asked to choose.
 - **A lock of version 13 names no module,** and the source may have been edited since. The first deploy pins a module that the tenant runs, which the old `tess` checked. If there is none the line becomes `unknown`, and `tess` will not run that conversion.
   Later deploys must not look again, since by then a cell may have been created from edited source.

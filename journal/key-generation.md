@@ -27,7 +27,7 @@ disk. The network's id is the start of that hash. An id taken from the roster wo
 ceremonies on one roster would make two networks whose votes count in each other.
 
 Before anyone deals, every member pledges a hash of its commitments, so that none can choose its own after seeing the
-others' ([bug 52](bug-52-late-dealer.md)).
+others' ([bug 52](bugs/bug-52-late-dealer.md)).
 
 Two things in the library we had not expected:
 
@@ -46,7 +46,7 @@ last: A runs out first, and tells the others.
 They have only A's word. Shares travel over TLS and are not signed, so A cannot prove that one was false; and proving it would
 mean showing it. The message therefore gives both names. A cheat can therefore
 always accuse, as the *witness*, and people have to settle which of the two to drop. But while at most f cheat, an honest witness names only a
-cheat ([bug 65](bug-65-replayed-transcript.md)).
+cheat ([bug 65](bugs/bug-65-replayed-transcript.md)).
 
 One cheat can also withhold its last signature from some, so that only the rest finish. The file that those hold is whole and
 signed by all, and everyone has stored its shares, so copying it is the mend.

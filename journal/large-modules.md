@@ -22,7 +22,7 @@ The wait is fixed, since the price is known only after validation, which must be
 A module of over 768 KiB fits neither a call nor an order, and over 1 MiB no row. It comes in parts of 512 KiB and is stored in rows of 768 KiB, so every earlier module is one row as before.
 An order names it by its hash, and any of the owners' keys may upload it. One key could so fill the quota, and may therefore upload only while few modules are unused.
 
-The same threads mend most of [bug 228](bug-228-code-of-an-older-compiler.md).
+The same threads mend most of [bug 228](bugs/bug-228-code-of-an-older-compiler.md).
 
 ## Figures
 

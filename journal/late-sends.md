@@ -1,6 +1,6 @@
 # What an answer handler does when it has no room to send
 
-The manual promised that no quota or suspension fails an answer handler, but its `send` still needed room ([bug 777](bug-777-half-a-deal.md)). Any fix must keep three other things: memory is bounded,
+The manual promised that no quota or suspension fails an answer handler, but its `send` still needed room ([bug 777](bugs/bug-777-half-a-deal.md)). Any fix must keep three other things: memory is bounded,
 circles of calls do not deadlock, and each pair of cells keeps its order. The options were compared by reasoning, and only the last was built.
 
 | Option | Why, or why not |
@@ -19,4 +19,4 @@ An answer waits only if it fits in the tenant's storage. Otherwise waiting answe
 **The bound.** Handlers that each send two calls whose handlers do the same need unbounded memory, so at some point they must fail or wait for ever. They fail once the tenant has overdrawn four whole quotas and 16,384 calls.
 New chains stop at two quotas, so an honest tenant gets there only if the chains that are then under way send that many more.
 
-**Revised.** The wrong guess above was that new chains stop before callbacks pile up. Deferred ones held no room, so nothing stopped them. They now wait as cells' calls do: see [bug 1501](bug-1501-callbacks-dropped.md).
+**Revised.** The wrong guess above was that new chains stop before callbacks pile up. Deferred ones held no room, so nothing stopped them. They now wait as cells' calls do: see [bug 1501](bugs/bug-1501-callbacks-dropped.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A local network is stopped by Ctrl-C, so its last calls are only in its logs. Since [bug 214](bug-214-local-networks-could-not-upgrade.md), the new `tess up` replayed those itself, certified the result and copied it to every node.
+A local network is stopped by Ctrl-C, so its last calls are only in its logs. Since [bug 214](bugs/bug-214-local-networks-could-not-upgrade.md), the new `tess up` replayed those itself, certified the result and copied it to every node.
 That was a second implementation of recovery, without the nodes' rules. Bugs 270, 501, 725 to 728, 739, 741 and 1055 all came from it.
 
 ## Options
@@ -29,4 +29,4 @@ Version 1 has no `stop_at`. It rests for a minute, and each folder is then resto
 
 We use the last two. So CI does not show that an older program still accepts the settings that the launcher writes. Versions 3, 5, 9, 10, 11, 12 and 13 did when they were recorded.
 
-The tests of the deleted code went with it: those of its drafts, its marks, its count of calls and its guards. That took too many, and hid the loss of the copies to go back to ([bug 1243](bug-1243-tess-up-kept-no-copy.md)). Every archive is still held to the same rows, after the manual's step.
+The tests of the deleted code went with it: those of its drafts, its marks, its count of calls and its guards. That took too many, and hid the loss of the copies to go back to ([bug 1243](bugs/bug-1243-tess-up-kept-no-copy.md)). Every archive is still held to the same rows, after the manual's step.

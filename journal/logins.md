@@ -1,6 +1,6 @@
 # Logins and sealed fields
 
-**The problem.** A new device was a new buyer. The recovery code of [bug 246](bug-246-a-browser-deletes-the-only-key.md) copies the secret key, so nothing could be revoked. A reviewer who checked a passkey with the
+**The problem.** A new device was a new buyer. The recovery code of [bug 246](bugs/bug-246-a-browser-deletes-the-only-key.md) copies the secret key, so nothing could be revoked. A reviewer who checked a passkey with the
 crate `p256` got 317 KB of code, where a module may have 256. And a new key read every e-mail address, while one that had been overwritten was still in the nodes' files 80 s later.
 
 The options were weighed by reasoning. Only the chosen ones were built.

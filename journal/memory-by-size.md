@@ -28,7 +28,7 @@ A sale's cache turns from the opening state's large rows to buckets of nonces, w
 | Option | Verdict |
 |---|---|
 | Have mimalloc purge in steps of 64 KiB | It splits huge pages all through the heap, and mends only the third cause. Not built |
-| Copy each leaf that the sweep passes ([bug 1925](bug-1925-half-empty-pages.md)'s fix) | The copies fill the holes of the same sparse pages, since the allocator prefers none. Removed |
+| Copy each leaf that the sweep passes ([bug 1925](bugs/bug-1925-half-empty-pages.md)'s fix) | The copies fill the holes of the same sparse pages, since the allocator prefers none. Removed |
 | A log of leaves, with a copying collector | It has no sizes at all. But at 85% full, evenly rewritten leaves are copied 3.5 times, which by calculation is a fifth of the executing thread at 150,000 calls a second. Not built |
 | Count the process's memory against the budget | Evicting frees no page, and the cache would depend on the allocator. Not built |
 | An array for each size of leaf, whose lowest vacant block is taken first | Built in 307d8a6d, and **worse than before:** 502 MiB against 446 in the sixth minute of a sale with a budget of 128. Each of some 25 arrays ends in a huge page of its own |
@@ -43,7 +43,7 @@ A wrong turn: the first test counted resident pages with `mincore`, and showed a
 
 ## What it gains
 
-Two sales ran side by side, once, with `--subnets 1 --nodes 1 --scale 0.0625 --memory-mib 128 --seconds 1800`. The newer build also has the queues for eviction, and [bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)'s fix. These are means of the resident MiB over two minutes.
+Two sales ran side by side, once, with `--subnets 1 --nodes 1 --scale 0.0625 --memory-mib 128 --seconds 1800`. The newer build also has the queues for eviction, and [bug 3101](bugs/bug-3101-cold-rewrites-overshot-the-cache.md)'s fix. These are means of the resident MiB over two minutes.
 
 | About minute | 1 | 5 | 9 | 13 | 17 | 21 | 25 | 29 | From 9 to 29 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -52,7 +52,7 @@ Two sales ran side by side, once, with `--subnets 1 --nodes 1 --scale 0.0625 --m
 
 That is half the size of the sale that grew by 21%, and here the old build is within 10% too. A young node has about 20 MiB more than before. The drill `soak` has not been played with slabs.
 
-The standard sale on 13 nodes ran for 11 s on a quiet machine, three times each in turn, at 789ff8ac and with slabs, [handles](old-states.md) and [bug 3301](bug-3301-freeing-a-pin-held-up-a-block.md)'s fix.
+The standard sale on 13 nodes ran for 11 s on a quiet machine, three times each in turn, at 789ff8ac and with slabs, [handles](old-states.md) and [bug 3301](bugs/bug-3301-freeing-a-pin-held-up-a-block.md)'s fix.
 
 | | Nodes' cores | Holds' p99, ms | A node's peak, MiB |
 |---|---|---|---|

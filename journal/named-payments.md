@@ -29,9 +29,9 @@ A send or a timer is 17 bytes smaller and needs no hash. The flag also stops ano
 **A restored sender beside an unrestored payments cell.** The second entry used to be dropped, and its order stayed unpaid. The order's name now travels with it, so the second entry equals the first and one answer serves both.
 If they differ, the handler fails and nothing of it is stored. We tried on paper to keep both under two ids with one key, but Gatehouse's stored ids use every bit, so the bridge could not tell such ids from those.
 
-**A wrong guess.** We first let a name be any value. But the first thing that an author would write is `push(&order, ..)`, which is [bug 2100](bug-2100-a-new-order-got-a-lost-orders-key.md). A bare number no longer compiles.
+**A wrong guess.** We first let a name be any value. But the first thing that an author would write is `push(&order, ..)`, which is [bug 2100](bugs/bug-2100-a-new-order-got-a-lost-orders-key.md). A bare number no longer compiles.
 
 **What is left.** An author can still put a counter in a tuple. That is a stated name and not a default, and [SECURITY.md](../SECURITY.md#limits) has the assumption. The bridge cannot notice it, for the reason in the table.
-The bridge's key also covered the cell's id, which was [bug 3073](bug-3073-a-cell-with-another-number.md).
+The bridge's key also covered the cell's id, which was [bug 3073](bugs/bug-3073-a-cell-with-another-number.md).
 
 **Tests.** `causes::` in the kit.

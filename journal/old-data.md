@@ -4,12 +4,12 @@
 
 Stored data must open in every later release, but no test had opened a checkpoint of an older build. Tests cut new rows short, or
 renamed a folder's mark. Those show that a decoder takes what its author *believes* the old one wrote. The first run against real
-folders found that versions 1 and 2 had been unreadable since version 3 ([bug 213](bug-213-states-of-the-first-versions.md)).
+folders found that versions 1 and 2 had been unreadable since version 3 ([bug 213](bugs/bug-213-states-of-the-first-versions.md)).
 
 ## What is kept
 
 `testing/old-data/record.sh COMMIT` builds that commit and has it write two archives. One is a network of two subnets of four, stopped by
-`stop_at`, with a backup of each subnet. The other is what `tess up` leaves at a Ctrl-C ([bug 214](bug-214-local-networks-could-not-upgrade.md)).
+`stop_at`, with a backup of each subnet. The other is what `tess up` leaves at a Ctrl-C ([bug 214](bugs/bug-214-local-networks-could-not-upgrade.md)).
 Each holds every row that the old nodes served at the end, and a list of what the work under way must still record.
 
 | Option | Cost | |

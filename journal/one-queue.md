@@ -27,7 +27,7 @@ Six round trips are 1,800 ms, so the last row has little to spare: its median is
 
 | Option | |
 |---|---|
-| Count a tenant's gas as V3's time | Reasoned about. A backlog at one cell, or timers, would then count as the cost of each new call, and the rate would halve again and again ([bug 49](bug-49-burst-at-one-cell.md)) |
+| Count a tenant's gas as V3's time | Reasoned about. A backlog at one cell, or timers, would then count as the cost of each new call, and the rate would halve again and again ([bug 49](bugs/bug-49-burst-at-one-cell.md)) |
 | Have the maker name only as many calls as there is gas for | Reasoned about. Batches mix tenants, so the innocent would wait behind the costly |
 | Copy routing's estimates and limits into admission | Reasoned about. Two copies of three rules, which must agree |
 | **Learn from the verdicts** | Chosen. A block that turns a node's calls away has just measured how many it takes |

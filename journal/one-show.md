@@ -21,7 +21,7 @@ so nearly all of a state that was wholly in memory was priced as cold. In the sa
 | Gas for a message | 120,000 | 51,000 | 32,000 | 26,000 | 19,000 |
 | Calls answered | 10,800 | 30,700 | 35,500 | 33,200 | 29,900 |
 
-[Bug 350](bug-350-a-lottery-of-retries.md) then turned that backlog into long waits.
+[Bug 350](bugs/bug-350-a-lottery-of-retries.md) then turned that backlog into long waits.
 
 The target lets a subnet's stated size differ between its lines, and nobody would put 5 GB of hot state on nodes that state 2 GiB. So `onsale` now states what the world needs, if the machine has it, and
 reports that. `--memory-mib 2048` gives the old sale.
@@ -33,7 +33,7 @@ Loading the ballast by calls, which a wide subnet runs side by side, was not bui
 
 ## The next caps
 
-With parallel execution, [admission itself](bug-351-slow-blocks-taken-for-a-queue.md) was the cap, at 55,000 calls a second. After that fix four nodes answered 76,000 to 90,000 on a machine with a load average
+With parallel execution, [admission itself](bugs/bug-351-slow-blocks-taken-for-a-queue.md) was the cap, at 55,000 calls a second. After that fix four nodes answered 76,000 to 90,000 on a machine with a load average
 of 80, and execution ran for 70 to 85% of the time.
 
 | Limit | With the width |
@@ -233,7 +233,7 @@ One machine cannot say: four nodes and the driver on 32 shared cores carried 103
   A block waits about ten times for the slowest of eight threads, so withheld CPU costs more than its share.
 - **That is not the only cap.** While only three hosts were slow, the rate was about 112,000, and blocks had 8,500 to 11,000 of their 14,400 calls. Admission's window must have held the rest back, which we infer and did not measure.
 - **Clients stay with a node that trails by seconds,** so even reads had a p99 of 2 s.
-- Freeing a pin held up a block by 40 to 105 ms every 5 s ([bug 3301](bug-3301-freeing-a-pin-held-up-a-block.md)). The later sales still had such blocks, at these and other times, so **its fix has shown no gain in a sale.**
+- Freeing a pin held up a block by 40 to 105 ms every 5 s ([bug 3301](bugs/bug-3301-freeing-a-pin-held-up-a-block.md)). The later sales still had such blocks, at these and other times, so **its fix has shown no gain in a sale.**
 
 | Tried | Result |
 |---|---|

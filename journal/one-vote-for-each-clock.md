@@ -6,9 +6,9 @@ This rule caused bugs 1320 and 1321. [Only what was agreed outlasts its reading]
 
 Three bugs had one cause: something gave a node's own clock more than one vote in its median.
 
-- A dead peer's reading was kept for ever, and moved with the node's own crystal ([703](bug-703-dead-clock.md)).
-- A step back dropped all readings, so the own clock stood for everyone ([704](bug-704-old-state-after-a-step.md)).
-- Each step began the second in which the own clock stood in for the missing ([709](bug-709-stepping-clock.md)).
+- A dead peer's reading was kept for ever, and moved with the node's own crystal ([703](bugs/bug-703-dead-clock.md)).
+- A step back dropped all readings, so the own clock stood for everyone ([704](bugs/bug-704-old-state-after-a-step.md)).
+- Each step began the second in which the own clock stood in for the missing ([709](bugs/bug-709-stepping-clock.md)).
 
 ## The rule
 
@@ -28,7 +28,7 @@ the median is true whenever it is taken afresh, and stays so while it is carried
 
 Dead true clocks no longer restrain live wrong ones. With four of 13 nodes off or silenced, five fast clocks now move block time, where it took seven. The promise was always for half of the nodes *that are heard*, and is unchanged.
 
-[Bug 190's page](bug-190-clocks-of-absent-nodes.md) rejected this rule for that cost, and left two tests to guard against it. They cannot be kept. To the nodes, five of nine clocks that jump a day ahead look exactly like five that were a day slow
+[Bug 190's page](bugs/bug-190-clocks-of-absent-nodes.md) rejected this rule for that cost, and left two tests to guard against it. They cannot be kept. To the nodes, five of nine clocks that jump a day ahead look exactly like five that were a day slow
 and have been set right. In that second story only f live clocks are wrong, so P14 demands that block time follows them.
 
 | Test | Now |

@@ -1,10 +1,10 @@
 # One way to dial
 
-Current. It replaces the rules for dialling of [connection storms](storms.md), [slow gateways](slow-gateways.md) and bugs [60](bug-60-silent-partition.md) and [93](bug-93-dials-run-out.md).
+Current. It replaces the rules for dialling of [connection storms](storms.md), [slow gateways](slow-gateways.md) and bugs [60](bugs/bug-60-silent-partition.md) and [93](bugs/bug-93-dials-run-out.md).
 
 ## The problem
 
-A client could dial in five ways: a race, a hedge, a search, a hurry and a probe. Only the first two counted under its budget. So it had up to seven connections and dialled 24 times a minute, where three and two were promised ([bug 125](bug-125-more-connections-and-dials.md)),
+A client could dial in five ways: a race, a hedge, a search, a hurry and a probe. Only the first two counted under its budget. So it had up to seven connections and dialled 24 times a minute, where three and two were promised ([bug 125](bugs/bug-125-more-connections-and-dials.md)),
 and a good gateway beside three bad ones had 2.5 s to answer (bug 93). The rules were written in Rust and in TypeScript, and the two shared nine cases that compared a count of dials. Under a rush, the silence of busy gateways sent the crowd to the replicas after 20 s.
 
 ## The design
@@ -24,7 +24,7 @@ We kept every fault test of both clients as it was, and derived the constants fr
 
 | Option | Result |
 |---|---|
-| Gaps that double to 8 s, as a busy gateway would like | A client cannot tell a busy gateway from a partition. Only a dial shows that one has ended, so bug 60's 5 s forbid it. We also held bug 125's seven dials in 55 s to be impossible, which is [true only of dials that hang](bug-125-more-connections-and-dials.md#seven-dials-in-55-s) |
+| Gaps that double to 8 s, as a busy gateway would like | A client cannot tell a busy gateway from a partition. Only a dial shows that one has ended, so bug 60's 5 s forbid it. We also held bug 125's seven dials in 55 s to be impossible, which is [true only of dials that hang](bugs/bug-125-more-connections-and-dials.md#seven-dials-in-55-s) |
 | Two dials, and the third only after 3 s | By arithmetic, 0.8% of the events of the storm `faulty` meet two frozen gateways first. They would wait 3.5 s, which spoils the p99 of holds in about half of the runs. Not built |
 | The third dial replaces the first | It never cuts a healthy second dial short. But a busy gateway's queue holds about 0.3 s of dials, so the first would be closed just as its turn came. Not built |
 | A whole turn for each of the first three connections | Built. They are dialled together, so a fourth gateway waited 10 s, and one fault test of 18 failed. So the newest of them yields after 3 s, and is come back to |
@@ -46,7 +46,7 @@ Six of the 1,500 still differ, and none of them is in the file. In each, several
 
 - Gateways whose dials all hang send a request to the replicas after 2 minutes, and not 20 s. That is beyond the default wait, so only a watch or a caller with a longer limit gets there. Gateways that refuse still send it at once.
 - Past four gateways that swallow, each further one takes 3.5 s, where it took 2.5.
-- A gateway that needs over 10 s can still lose its place. [No rule serves every slowness](bug-93-dials-run-out.md).
+- A gateway that needs over 10 s can still lose its place. [No rule serves every slowness](bugs/bug-93-dials-run-out.md).
 - The read of a subnet's members (`sources.members`) still has a connection of its own.
 
 ## What is left

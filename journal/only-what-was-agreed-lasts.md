@@ -2,7 +2,7 @@
 
 ## The problem
 
-[One vote for each clock](one-vote-for-each-clock.md) kept a time that nobody had agreed with ([1320](bug-1320-boot-clock.md)), and dropped readings that a majority had agreed with ([1321](bug-1321-short-pause.md)).
+[One vote for each clock](one-vote-for-each-clock.md) kept a time that nobody had agreed with ([1320](bugs/bug-1320-boot-clock.md)), and dropped readings that a majority had agreed with ([1321](bugs/bug-1321-short-pause.md)).
 Its page said that no promise changed. That was wrong: P14 holds while fewer than half of *all* nodes are wrong.
 
 ## The rule

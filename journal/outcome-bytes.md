@@ -3,7 +3,7 @@
 **The problem.** An outcome stays in the state for 90 s, and a reply may have 16 KiB. Large outcomes used to count against an allowance of their
 tenant's (rule O4). Whoever filled it shut out all the tenant's callers, so each way of filling it got a rule of its own: shares for addresses at
 nodes and gateways (V7), a part for each author (O5), and aliases for a gateway's clients, with a request to carry them.
-[Bug 48](bug-48-outcome-allowance.md) tells that story, and stayed open: any fixed room can be taken by enough addresses.
+[Bug 48](bugs/bug-48-outcome-allowance.md) tells that story, and stayed open: any fixed room can be taken by enough addresses.
 
 **What we saw.** The shortage was of our own making. A byte of a reply costs 64 gas, which already kept a subnet's outcomes under 8 GiB. The default
 quota is 32 GiB, and for such tenants none of the rules ever ran. An operator had to provide for 8 GiB in any case.

@@ -1,7 +1,7 @@
 # Overdrafts slow down, and never refuse
 
-**The problem.** Three rounds of rules for handlers that lack room each caused new bugs. Version 14 still dropped handlers ([1760](bug-1760-callbacks-deadlock.md), [1501](bug-1501-callbacks-dropped.md), [777](bug-777-half-a-deal.md)),
-failed calls falsely ([706](bug-706-outage-fails-a-cells-call.md)), and stopped work for an outage that it did not need ([1840](bug-1840-an-unused-subnets-outage.md), [1763](bug-1763-callbacks-take-every-share.md), [1761](bug-1761-upgrade-deadlocks-draws.md)).
+**The problem.** Three rounds of rules for handlers that lack room each caused new bugs. Version 14 still dropped handlers ([1760](bugs/bug-1760-callbacks-deadlock.md), [1501](bugs/bug-1501-callbacks-dropped.md), [777](bugs/bug-777-half-a-deal.md)),
+failed calls falsely ([706](bugs/bug-706-outage-fails-a-cells-call.md)), and stopped work for an outage that it did not need ([1840](bugs/bug-1840-an-unused-subnets-outage.md), [1763](bugs/bug-1763-callbacks-take-every-share.md), [1761](bugs/bug-1761-upgrade-deadlocks-draws.md)).
 Three principles were missing.
 
 | Principle | Replaces |
@@ -39,7 +39,7 @@ The other's queues must stop growing, no block may spin, and afterwards no effec
 
 On twelve real nodes, two cells fanned out towards each other while a third subnet was down, and one of their subnets was killed and restarted midway. All 280 callbacks had run 9 s later. Version 14 had run none after 71 s.
 
-The design did not cure two hangs that were found meanwhile, and the random graphs had missed both: [1960](bug-1960-a-free-turn-that-nobody-used.md) and [1961](bug-1961-one-head-for-all-terms.md).
+The design did not cure two hangs that were found meanwhile, and the random graphs had missed both: [1960](bugs/bug-1960-a-free-turn-that-nobody-used.md) and [1961](bugs/bug-1961-one-head-for-all-terms.md).
 
 ## Cost
 

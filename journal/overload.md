@@ -59,7 +59,7 @@ The drill now offers three times R. It first ran with its own search on a separa
 | | R | Worst window (90%) | `Accepted` to last verdict | Verdict to client | Memory, and the cache's part (1,536 MiB) |
 |---|---|---|---|---|---|
 | bc7793b9, on that machine | 23,133 | 75% | 9.2 s | 28.8 s | 2,365; 1,848 |
-| first fixes of bugs [400](bug-400-accepted-calls-starve-at-a-busy-cell.md) and [401](bug-401-a-call-ran-unwatched.md), at a load average of 110 | 18,000, given | 67% | 3.9 s | 22.8 s for one call, and 2.8 for the next | 1,818; 1,433 |
+| first fixes of bugs [400](bugs/bug-400-accepted-calls-starve-at-a-busy-cell.md) and [401](bugs/bug-401-a-call-ran-unwatched.md), at a load average of 110 | 18,000, given | 67% | 3.9 s | 22.8 s for one call, and 2.8 for the next | 1,818; 1,433 |
 | 6c018f99, on a separate machine whose host withheld half a core | 23,133, given | 72% | 4.8 s | 1.8 s | 2,373; 1,840 |
 
 All three answered every call, broke no promise, and were back on target in time. Long queues have since been given half of a tenant's gas, and no whole run has measured that.

@@ -37,7 +37,7 @@ Subnet 0 gains no power that it lacked: n - f of any subnet could already send m
 
 ## What is left open
 
-- A proof is good for 30 s, so [a handover waits that long](bug-1120-any-key-as-a-tenant.md#a-proof-from-just-before-a-handover) while some subnet lacks the tenant.
-- Subnet 0 does not know of a tenant that it has lost in a restore. Only `tess` protects that tenant until it is admitted there. The same holds of an order for one that an earlier version admitted only elsewhere, until [the census](bug-2025-older-tenants-number.md).
+- A proof is good for 30 s, so [a handover waits that long](bugs/bug-1120-any-key-as-a-tenant.md#a-proof-from-just-before-a-handover) while some subnet lacks the tenant.
+- Subnet 0 does not know of a tenant that it has lost in a restore. Only `tess` protects that tenant until it is admitted there. The same holds of an order for one that an earlier version admitted only elsewhere, until [the census](bugs/bug-2025-older-tenants-number.md).
 - The old subnets cannot tell which program the new nodes run. Only `tess` refuses a subnet of version 13, which would obey the founder.
 - An order that copied one subnet's owners over another's would mend a hostile key's subnet. It would also let the governors spread a key that they had planted, so there is none.

@@ -5,7 +5,7 @@ tables of the same heartbeats. Seven inputs could slow or stop execution, five o
 to either had to be made without seeing the whole.
 
 **The pacemaker** (`crates/consensus/src/pacemaker.rs`) has every wait of a round. It sees no block and no vote: only heartbeats, syncs, and how many rounds are unfinalized.
-We had hoped to replace its rules by one backoff. Bugs [20](bug-20-false-distances.md) and 23 are the stories in which a plain backoff fails, so the rules moved as they were.
+We had hoped to replace its rules by one backoff. Bugs [20](bugs/bug-20-false-distances.md) and 23 are the stories in which a plain backoff fails, so the rules moved as they were.
 The smoothed round trip and the lag now share a row, but remain two measures: the first must forget a pause, and the second must follow a slow disk at once.
 
 **Flow control** (`crates/replica/src/flow_control.rs`) has every bound between two stages of a block, in one table at its head. `BlockStore` only stores blocks and hands them over.

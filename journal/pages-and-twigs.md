@@ -97,7 +97,7 @@ It fails if the cleaner ignores raised nodes. It did not notice when any checkpo
 - **The state's thread takes 45 to 70 µs a call with the small cache, and 27 with the large one.** A cold key adds about 24 slots, which the sweep must free again. A key that no dry run has loaded took 23 µs, against 10 in the old layout, in one run.
   The cure would be to let one slot stand for a path within a twig.
 - **Cleaning reads whole segments,** which is half of an aged call's bytes. Direct reads of the live runs would take a third of that, for about half a read more a call. Cleaning from 1.7 times in place of 1.55 would move about a third less, by calculation.
-- **A changed row pins its whole page** until its checkpoint, so execution is held by the cache's excess ([bug 3101](bug-3101-cold-rewrites-overshot-the-cache.md)).
+- **A changed row pins its whole page** until its checkpoint, so execution is held by the cache's excess ([bug 3101](bugs/bug-3101-cold-rewrites-overshot-the-cache.md)).
 - **Writing a part does not overlap encoding the next,** which is probably why four threads gain little over two.
 - **Rot in a twig that the index lacks** loses all under it, and a scrub does not read the segments' directories. Each is written twice.
 - The old segments go only at the end of a conversion, so it needs room for a second state. Its pace is 1 MiB a block, or 26 minutes for 25 GB at 16 blocks a second.

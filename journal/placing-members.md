@@ -24,7 +24,7 @@ Three cases give a name two cells or a payment two keys.
 
 **1. The old home is restored to before a deletion,** and the name has since been created on the new subnet. So a name keeps its subnet for good: the row that counts its deleted cells stops a request there.
 
-**2. It is restored to before a creation,** which is then made again on the new subnet. That is one cell, but [a payment's key](bug-3073-a-cell-with-another-number.md) had the subnet in it. It now has the first home, which the catalog's entry records.
+**2. It is restored to before a creation,** which is then made again on the new subnet. That is one cell, but [a payment's key](bugs/bug-3073-a-cell-with-another-number.md) had the subnet in it. It now has the first home, which the catalog's entry records.
 A new family of the same name would count from 1 there again, so a family with several lists cannot be deleted.
 
 **3. It is restored to before the list was added.** Its state is then exactly that of a subnet which was only restarted, and may not even know that the new subnet exists. No rule on the state alone can tell the two apart.

@@ -276,7 +276,7 @@ These ran on the code of protocol version 6, once each. The first three rows sha
 | the whole gauntlet, seed 60105 | all 28 trials kept |
 | 3,000 seeds from 51000000, and 2,000 unscripted from 52000000 | all passed. Each search left 13 of 79 probes unreached |
 | `drill slow-subnet`, alone | passed; holds elsewhere waited 290 ms |
-| `drill weak-makers`, alone, three times | **failed** on the fullness of its blocks ([bug 69](bug-69-blocks-not-full.md)) |
+| `drill weak-makers`, alone, three times | **failed** on the fullness of its blocks ([bug 69](bugs/bug-69-blocks-not-full.md)) |
 | `onsale --subnets 4 --scale 0.25`, alone | no violation; holds 269 ms and buys 559 ms, on 21.1 cores |
 
 At 9ec18d6 that sale gave 230 and 503 ms on 17.1 cores, in one run on another day. So the fixes together cost about a quarter more CPU, probably most of it for
@@ -326,7 +326,7 @@ The 57 older runs were played once each, 33 on A and 24 on B: 46 passed. The res
 | B9, P7: `guard4`, `guard13` | no answer for 14.5 and 10.7 s, at a load of 120 | bug 29. Not repeated |
 | B9, P7: `strag4`, `chaos13`, `black1`, `relay4`, `liars7`, `bigreplay` | 5 to 8 s after a power cut, at loads of 120 to 295. In `liars7` one chain also took 9.6 s (X31) | nodes were replaying their logs or fetching snapshots (bugs 29, 92) on a starved machine. Each met the limit in its one run on C or D, which does not undo these misses |
 | B8, X9: `delay4`, `disks4`, `slow3` | states over 5 s old on slow subnets | bug 94. Since the third vote it shows from 900 ms a message and 1.1 s a sync |
-| `liars7` on D | a gateway said nothing of a call that had run, for the 11.7 s until it was killed | Two nodes lied, and the subnet lost power for half of that time. It was later put down to [bug 123](bug-123-stranded-at-liars.md) |
+| `liars7` on D | a gateway said nothing of a call that had run, for the 11.7 s until it was killed | Two nodes lied, and the subnet lost power for half of that time. It was later put down to [bug 123](bugs/bug-123-stranded-at-liars.md) |
 | `up6big`, twice | a node refused a folder and said that nothing was changed, but had removed a replaced checkpoint's manifest | harmless, and no listed promise. The message now says what is kept. The check is unchanged |
 | `up6` on A | the run did not reach the upgrade | the check's set-up read from a node that it had killed. It now kills that node later |
 
@@ -349,7 +349,7 @@ Each ran once, with the machine to itself. The first row is of protocol version 
 |---|---|
 | `blackout`, `bad-disks`, `comebacks`, `fresh-keys`, `greedy-tenant`, `slow-execution`, `ceremony` | passed. `hostile` and `watchers` could not start, since their players had not been copied beside them |
 | `onsale --subnets 4 --scale 0.25` | no violation, and the first row met. Holds waited 403 ms and buys 836, on 21.2 cores. At version 6 that was 269 and 559 ms on 21.1, and at 9ec18d6, 230 and 503 on 17.1 |
-| `weak-makers` | passed ([bug 69](bug-69-blocks-not-full.md)) |
+| `weak-makers` | passed ([bug 69](bugs/bug-69-blocks-not-full.md)) |
 | `storms` | passed. In `stall` each buyer dialled 2.46 times, against 2.06 before and a limit of 3 |
 | `guard4`, `guard13` and `bigreplay` of the outside check, side by side | no violation. Their misses above were on a busy machine, and stand |
 
@@ -361,7 +361,7 @@ The same outside check, against the same saved list, with fourteen more runs. Al
 "Refuse a stop that the log has passed…", with the protocol version raised to 8 by hand. **Later commits are not covered**, and they include changes to routing, aliases, pins, large rows and the TypeScript client.
 
 **No run forked, lost a saved call, gave a wrong answer, lost money, had a node crash, or said `busy` undeservedly.** They saved 639,000 calls among 7,100 faults and repairs, and 77 passed. The checker caught all 31 of its controls.
-The only errors in the nodes' logs were in `damage1`, `rot4` and `misc4`, which plant them. **It found one new bug**, [114](bug-114-anothers-answers-close-a-cell.md).
+The only errors in the nodes' logs were in `damage1`, `rot4` and `misc4`, which plant them. **It found one new bug**, [114](bugs/bug-114-anothers-answers-close-a-cell.md).
 
 A sale under chaos, and the trials `squeeze`, `rush`, `gift-chains` and `seat-14c`, passed the project's own checker on that build, with nothing unanswered. The buyers of `rush` waited 817% of the target.
 
@@ -414,7 +414,7 @@ A second run of it, to keep its record, failed and first showed bug 114. `floods
 | **broken** | B9, P7; B8 and X9 on slow subnets; X45 |
 | kept | B1 to B7, B10 to B12; P1 to P6, P8 to P20, P22 to P24, P26, P27; X1 to X8, X10 to X15, X18, X22, X23, X25 to X28, X30 to X32, X34, X36, X39 to X42, X44 |
 | kept in the part that was tried | B13 to B15; P21 (five traces), P25; X16, X17, X19, X20, X29, X33, X35, X37, X38, X43, X46, X47, X49 to X51, X52 (noise only), X55, X56 |
-| not shown broken here, but known to be | X21. One client kept three sockets to gateways through 20 s of silence, but see [bug 125](bug-125-more-connections-and-dials.md). Dials were not counted |
+| not shown broken here, but known to be | X21. One client kept three sockets to gateways through 20 s of silence, but see [bug 125](bugs/bug-125-more-connections-and-dials.md). Dials were not counted |
 | not checked | X24, X48, X53, X54, X57; the speed targets |
 
 B11 and P15 to P17 were judged by the project's own checker, and not by the outsider's. *Kept* means that these runs saw no breach. They did not attack what is left of the README's other known issues, which break some of these promises.
@@ -528,7 +528,7 @@ The figures are the slowest 1% of waits in the worst 10 s. **The fixes cost both
 | Search | Commit | Result |
 |---|---|---|
 | 1,500 seeds | 4576a27 | passed |
-| 4,000 seeds | d686b7f | one failed: [bug 212](bug-212-second-header-at-a-stop.md) |
+| 4,000 seeds | d686b7f | one failed: [bug 212](bugs/bug-212-second-header-at-a-stop.md) |
 | 2,000 seeds | 351671b | passed |
 | 1,500 of `--unscripted` | 351671b | one failed, 161001162: "node 1 has stopped serving" |
 
@@ -539,8 +539,8 @@ still delayed, but not for such writes, so the fault is the check's. It has been
 
 ## A tenth check, on protocol version 10
 
-One tester who had written none of the code extended the outside check to what the documents newly promise, and tried the fixes that nobody had yet attacked. It found bugs [272](bug-272-the-bridge-revived-calls.md) and
-[273](bug-273-a-read-below-a-kept-answer.md), both in the bridge, and then fixed them itself. So those two fixes have had no independent attack. The check's older part changed in two ways: it writes founding permits, and has lost its probe of `?rejections=`.
+One tester who had written none of the code extended the outside check to what the documents newly promise, and tried the fixes that nobody had yet attacked. It found bugs [272](bugs/bug-272-the-bridge-revived-calls.md) and
+[273](bugs/bug-273-a-read-below-a-kept-answer.md), both in the bridge, and then fixed them itself. So those two fixes have had no independent attack. The check's older part changed in two ways: it writes founding permits, and has lost its probe of `?rejections=`.
 
 ### What is new
 
@@ -607,8 +607,8 @@ A tester who wrote none of the code used `tess` on networks of one node, and ran
 
 ### Wrong values
 
-In each, the last `tess deploy` succeeded without a warning. The first row became [bug 275](bug-275-a-librarys-conversions-out-of-order.md) and the last four [bug 274](bug-274-different-conversions-one-digest.md).
-Both are fixed, but no tester has tried those fixes. The third is [bug 276](bug-276-a-library-drops-a-conversion.md), which is open. For the second only the error's advice changed: `same_as` is still taken on trust.
+In each, the last `tess deploy` succeeded without a warning. The first row became [bug 275](bugs/bug-275-a-librarys-conversions-out-of-order.md) and the last four [bug 274](bugs/bug-274-different-conversions-one-digest.md).
+Both are fixed, but no tester has tried those fixes. The third is [bug 276](bugs/bug-276-a-library-drops-a-conversion.md), which is open. For the second only the error's advice changed: `same_as` is still taken on trust.
 
 | Fix | Attempt | Read | Due | Cause |
 |---|---|---|---|---|
@@ -641,7 +641,7 @@ Not tried: `tess dev`, orders that several owners sign, typed calls between cell
 
 ## The last runs of version 10
 
-After [bug 308](bug-308-lapsed-offers-restart-a-download.md) and the narrower first window of a small subnet, 14 of the outside check's runs were repeated, and none had a violation: `down1`, `down7`, `relay4`, `guard4`, `big4`, `thin7`,
+After [bug 308](bugs/bug-308-lapsed-offers-restart-a-download.md) and the narrower first window of a small subnet, 14 of the outside check's runs were repeated, and none had a violation: `down1`, `down7`, `relay4`, `guard4`, `big4`, `thin7`,
 `over1`, `chaos1`, `mortal4`, `bridge4`, `delay4`, `disks4`, `slow3` and `liars7`. The slowest three cases of the signer's models passed with unanimity, the largest with 200 million states. `drill thin-links` passed in full, once, on a quiet machine: holds
 waited 613 ms at 300 Mbit/s and 554 at 100, and the wiped nodes used 76 and 94% of their links.
 
@@ -653,8 +653,8 @@ The simulator passed 2,500 new ordinary seeds, 200 with `--ordeals`, 300 with `-
 ## An eleventh check, on protocol version 11
 
 One tester who had written none of the code extended the outside check to widths, handovers and added subnets. It read the signer and both `handover.rs` for orders of events that might fork a subnet, lose a saved call or leave it down, and made runs of those.
-**No run lost a saved call, showed two headers or roots at a height, gave a wrong certified value, or left a subnet down.** It found bugs [460](bug-460-a-newcomer-keeps-its-first-seat.md), [461](bug-461-a-subnet-that-nobody-told.md),
-[462](bug-462-a-gateway-denied-an-added-subnet.md) and [463](bug-463-leavers-hide-the-newcomers.md). The first two came from the reading. Many runs missed the promised waits, on a machine that was shared with builds.
+**No run lost a saved call, showed two headers or roots at a height, gave a wrong certified value, or left a subnet down.** It found bugs [460](bugs/bug-460-a-newcomer-keeps-its-first-seat.md), [461](bugs/bug-461-a-subnet-that-nobody-told.md),
+[462](bugs/bug-462-a-gateway-denied-an-added-subnet.md) and [463](bugs/bug-463-leavers-hide-the-newcomers.md). The first two came from the reading. Many runs missed the promised waits, on a machine that was shared with builds.
 
 ### What is new
 
@@ -727,7 +727,7 @@ Not tried: a switch to a real next release, since the orders named version 11 it
 ## A twelfth check, on protocol version 12
 
 A model that wrote none of the code extended the outside check again. **No run lost a saved call, showed two headers or roots at a height, gave a wrong certified value, ran a forgery, or left a subnet down.**
-It found bugs [570](bug-570-a-handlers-types.md), [572](bug-572-an-accusation-told-to-one.md) and [573](bug-573-a-wiped-node-judged-calls.md), whose fixes it then confirmed, and [571](bug-571-a-gateway-left-with-leavers.md), which is open.
+It found bugs [570](bugs/bug-570-a-handlers-types.md), [572](bugs/bug-572-an-accusation-told-to-one.md) and [573](bugs/bug-573-a-wiped-node-judged-calls.md), whose fixes it then confirmed, and [571](bugs/bug-571-a-gateway-left-with-leavers.md), which is open.
 Most runs of the last commit missed the promised waits, on a starved machine.
 
 ### What is new
@@ -849,7 +849,7 @@ Not tried: anything after 333bc19b; `batches.large-blocks` for certain, since `l
 
 ## A check of version 17, while it was being built
 
-The check was written by a model that wrote none of what it checks, but for [bug 190](bug-190-clocks-of-absent-nodes.md)'s fix. It ran on real processes, at nine commits from 643c4ce7 to f059f054, as each part landed.
+The check was written by a model that wrote none of what it checks, but for [bug 190](bugs/bug-190-clocks-of-absent-nodes.md)'s fix. It ran on real processes, at nine commits from 643c4ce7 to f059f054, as each part landed.
 **It found no lost call, no wrong answer and no second root.** Its waits were never judged on a quiet machine.
 
 ### What is new
@@ -907,7 +907,7 @@ Hints met no restore that loses calls, and datagrams met neither that nor the up
   One made a run pass too easily: a backup held a pause, so the restored cell took no calls for the rest of that run. The count of members gave it away. Each run now ends by creating six.
 
 **Unsteady tests.** All tests of real processes ran twice at the lowest priority, on a machine whose load was 50 to 200. Of 616, the first pass failed the one that e56c9670 mends, and three that lacked a real disk or Prometheus. The second left out those that need either, and failed none of 613.
-[Bug 3440](bug-3440-a-split-without-an-alarm.md) took 400 runs of one test, so two passes say little about the others. One test never ended on four cores, since its second network waited for the room that its first held.
+[Bug 3440](bugs/bug-3440-a-split-without-an-alarm.md) took 400 runs of one test, so two passes say little about the others. One test never ended on four cores, since its second network waited for the room that its first held.
 
 **Version 15.** The archives that the tests upgrade and restore were recorded three commits after 7d094140, its last. No export or bridge's store that it really wrote is among them, and its program was not run here.
 

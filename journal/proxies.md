@@ -20,4 +20,4 @@ until a connection opens, so that a gateway with a long queue is still reached. 
 With a plain request before each dial, once three have failed, it took 2.5, 2.6 and 0.6 s, which is the client's own gap between dials. Those are six runs of Debian's Firefox side by side, on a busy machine.
 Other browsers do not make that request, since it would double the handshakes when two million buyers return together.
 
-**Commands that only look** no longer make a key, and work in a read-only folder. Where they may write, they still note the heights that they have seen. Writing nothing at all would let a later run show an older state ([bug 8](bug-08-reads-go-back.md)).
+**Commands that only look** no longer make a key, and work in a read-only folder. Where they may write, they still note the heights that they have seen. Writing nothing at all would let a later run show an older state ([bug 8](bugs/bug-08-reads-go-back.md)).

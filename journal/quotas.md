@@ -42,7 +42,7 @@ way store more than the other half (2 GiB at the default quota).
 ## Why the rules are enough
 
 **Why circles of calls cannot deadlock.** Nothing holds room while it waits for room: a first step holds none, and later steps and slices need none. A chain waits only for its stream, which moves whenever both subnets do; for gas, of which every cell gets a turn;
-or, if paced or held, for time to pass. The one exception came with [bug 706](bug-706-outage-fails-a-cells-call.md): a cell's call waits for room, and has free turns. So does a callback: [bug 1760](bug-1760-callbacks-deadlock.md) has the invariant for both, and [overdrafts that slow down](overdrafts-that-slow-down.md) the bound on what they add.
+or, if paced or held, for time to pass. The one exception came with [bug 706](bugs/bug-706-outage-fails-a-cells-call.md): a cell's call waits for room, and has free turns. So does a callback: [bug 1760](bugs/bug-1760-callbacks-deadlock.md) has the invariant for both, and [overdrafts that slow down](overdrafts-that-slow-down.md) the bound on what they add.
 
 **Why memory is bounded.** A live chain is one bounded message, and one unanswered call of its first cell, whose later steps only move that count between subnets. So a tenant's chains are at most its quota for each subnet, plus its overdraft.
 Waiting calls are at most `quota.trial`'s bound, plus those that were then in inboxes.

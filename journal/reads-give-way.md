@@ -17,14 +17,14 @@ A shared read still costs the driver its timer, its callback and its record, and
 
 ## Accepted calls
 
-[Bug 400](bug-400-accepted-calls-starve-at-a-busy-cell.md) gave long queues half of a tenant's gas, and we expected that to do. On 12 busy cores a call still took 5.3 s from `Accepted`. The record showed buys that waited eight blocks for the hot section.
+[Bug 400](bugs/bug-400-accepted-calls-starve-at-a-busy-cell.md) gave long queues half of a tenant's gas, and we expected that to do. On 12 busy cores a call still took 5.3 s from `Accepted`. The record showed buys that waited eight blocks for the hot section.
 
 Our reading is that a block accepts at least half a block's gas of *first* steps, and that their later steps fill the other half. So a backlog stands though few calls are turned away, and `admission.gas` saw only those.
 
 | Option | |
 |---|---|
 | Routing expects a call to cost its whole chain | It changes replicated rules, and the calls have been ordered by then. Not built |
-| Any backlog lowers admission | One flooded cell would throttle its tenant ([bug 49](bug-49-burst-at-one-cell.md)). Not built |
+| Any backlog lowers admission | One flooded cell would throttle its tenant ([bug 49](bugs/bug-49-burst-at-one-cell.md)). Not built |
 | **Three blocks in a row that leave messages in 64 cells lower it** | Chosen |
 
 Its test is a model in `ingress`. A story in the simulator took 127 s, and was not kept.

@@ -3,7 +3,7 @@
 ## The problem
 
 Nodes tell two chains apart by [incarnations](incarnations.md). Everything else still went by dates, and so trusted that a restored subnet's clocks read later than its last lost block.
-Two faults showed on real processes: [bug 3000](bug-3000-realign-dropped-messages-under-slow-clocks.md) and [bug 3001](bug-3001-lost-verdict-under-slow-clocks.md). Reading found these places in all:
+Two faults showed on real processes: [bug 3000](bugs/bug-3000-realign-dropped-messages-under-slow-clocks.md) and [bug 3001](bugs/bug-3001-lost-verdict-under-slow-clocks.md). Reading found these places in all:
 
 | Place | What a wrong clock did | Now |
 |---|---|---|

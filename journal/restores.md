@@ -2,7 +2,7 @@
 
 ## The problem
 
-A quorum of restored nodes began a chain from the backup, even beside a member that had later calls ([bug 732](bug-732-restored-nodes-outvoted-a-survivor.md)).
+A quorum of restored nodes began a chain from the backup, even beside a member that had later calls ([bug 732](bugs/bug-732-restored-nodes-outvoted-a-survivor.md)).
 
 ## Options
 
@@ -18,4 +18,4 @@ The chosen rule needs no new message, since each answer to a starting node alrea
 ## The price
 
 A member that is gone for good holds up a whole restore, and so does one that claims to be further than it can show. The operators then delete the file `restored`, which is a decision to give up what that member may have.
-`tess_awaits_members` and an alert show the wait. The rule is tested on real processes, and since [bug 1242](bug-1242-an-older-restore-left-no-mark.md) in the simulator too.
+`tess_awaits_members` and an alert show the wait. The rule is tested on real processes, and since [bug 1242](bugs/bug-1242-an-older-restore-left-no-mark.md) in the simulator too.

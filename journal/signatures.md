@@ -28,7 +28,7 @@ and tested against zebra. It has two prices that we did not expect:
 | its portable code | 38 | 37 | 33 | 30 | 27 | 21 | 20 |
 | zebra | | 23 | 22 | 20 | 18 | 16 | 16 |
 
-That is still over three times the cost with IFMA, and the yardstick hardly shows the difference. [Bug 340](bug-340-all-nodes-check-every-call.md) has the effect on a sale. The tests of awkward signatures run against both libraries.
+That is still over three times the cost with IFMA, and the yardstick hardly shows the difference. [Bug 340](bugs/bug-340-all-nodes-check-every-call.md) has the effect on a sale. The tests of awkward signatures run against both libraries.
 
 **Coefficients come from a hash of the batch**, not from the system. A forger can compute them, but only after fixing
 every byte, so each try succeeds with a chance of about 2^-128. In return, a simulation replays exactly.

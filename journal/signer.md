@@ -55,7 +55,7 @@ A later one covers it. The block at an upgrade's stop has no later one, and the 
 | wipes and old disks, and then a liar | 3 | 3,126,651 | safe |
 
 `cargo xtask model` adds the case of wipes over four heights. It goes in four parts, by how many heights the two chains share: 67,111,757 states with none, then 25,938,089, 9,784,825 and
-2,981,734. Each part has been run to its end once, with the rules as they are since [bug 28](bug-28-later-liar.md). The largest took 14 minutes on a very busy machine, and over 1 GB.
+2,981,734. Each part has been run to its end once, with the rules as they are since [bug 28](bugs/bug-28-later-liar.md). The largest took 14 minutes on a very busy machine, and over 1 GB.
 A later liar has not been run over four heights.
 
 The steps below were counted before that bug was fixed.
@@ -71,7 +71,7 @@ The steps below were counted before that bug was fixed.
 | S7; S8 | 24; 21 |
 
 The model also showed that our fault assumption was too weak. With one node forgetful and *later* one node lying, never both at once, two
-blocks are final after 17 steps. That was [bug 28](bug-28-later-liar.md), and a third step has ended it.
+blocks are final after 17 steps. That was [bug 28](bugs/bug-28-later-liar.md), and a third step has ended it.
 
 ## Would the seeds find it now?
 

@@ -20,7 +20,7 @@ its source has answered `busy`, and all three did. Until then no run on real pro
 In both runs so far the machine gave the nodes too little CPU before any fault began, so containment is unmeasured. Streams between *healthy* subnets
 then filled too, and the checker rightly reported refusals that no fault excused (P18), 200,000 in the first run. A quota cannot tell a subnet that is slow
 from one that is overloaded, and the rules allow `busy` only for the first. So `busy` now needs the evidence of the subnet's stream, and without that
-a call waits ([bug 39](bug-39-undeserved-busy.md)).
+a call waits ([bug 39](bugs/bug-39-undeserved-busy.md)).
 
 The first run shows something else: short of CPU, subnets slowed to under two heights a second, and nodes went in and out of service as their
 certificates aged past five seconds (rule H5). Rule H4 never shrinks a block below 1 MiB of calls, which is thousands, whatever the lag.
@@ -41,7 +41,7 @@ so we take the first run to have lacked CPU. One node's memory grew by 12.5% (10
 Run alone on a later build, the drill met its waits, and one node's memory grew by 13.6%, from 461 to 524 MB. We played its trace and quota on subnets of four nodes, and added up the heaps every ten seconds.
 
 Nothing piled up for the slow subnet. The nodes of the busiest subnet grew most, and more slowly during the outage than before it. Their cache is far from full, so it grows with the sale's nonces and tickets, by about 0.5 MB a second.
-Outcomes and their index also fill until 90 s, which is within the second quarter. That makes about 5%. The rest depended on where each quarter fell between a checkpoint and the allocator's next purge ([bug 1924](bug-1924-freed-memory-kept-for-a-minute.md)).
+Outcomes and their index also fill until 90 s, which is within the second quarter. That makes about 5%. The rest depended on where each quarter fell between a checkpoint and the allocator's next purge ([bug 1924](bugs/bug-1924-freed-memory-kept-for-a-minute.md)).
 
 | One run each, on a busy machine | Growth of the busiest subnet's nodes | Of the other twelve |
 |---|---|---|

@@ -11,7 +11,7 @@ A provider declines a charge whose card is still sealed, and that is for good. T
 An erased person may get a new key. It has a new id, or a backup with the marker and without that key would call it erased.
 
 Version 13 left no markers. If all its erased keys counted as missing, each order of a buyer who was forgotten then would hold its seats until someone acted. So new ids have a prefix, and in a folder
-whose salt is of version 13, an absent key without that prefix counts as erased. Such a folder that has lost an old key still gets that wrong, and nothing on its disk could tell. So version 16 [deleted that exception](bug-836-late-keyring.md#keys-of-version-13).
+whose salt is of version 13, an absent key without that prefix counts as erased. Such a folder that has lost an old key still gets that wrong, and nothing on its disk could tell. So version 16 [deleted that exception](bugs/bug-836-late-keyring.md#keys-of-version-13).
 
 Anyone can make up a sealed value with an unknown id. Its entry waits, holds up no other, and goes once the tenant runs `tess sealing destroy --id`.
 

@@ -14,7 +14,7 @@ A review of [the changed tests](changed-tests.md) found nine that demanded less 
 | | It picks its own width and memory | **It still does,** but a new test shows that the launch gets the defaults. `--width 1 --memory-mib 2048` gives them to any sale |
 | `counts::` | A buy could add 0.2 polls | 0.17 again. It adds 0.134 |
 | a busy stream | Previews could cost 15 messages a round | 13, for a measured 12.1. **The old bound would mean removing [previews](previews.md)** |
-| `…away_for_45_s` | It passes near its limit, by luck of timing | **Unchanged.** Its limit never moved, and its twin of 80 s still shows [bug 149](bug-149-behind-a-busy-subnet.md) |
+| `…away_for_45_s` | It passes near its limit, by luck of timing | **Unchanged.** Its limit never moved, and its twin of 80 s still shows [bug 149](bugs/bug-149-behind-a-busy-subnet.md) |
 
 Only the short forms of the three changed drills were run, since the machine was busy.
 

@@ -4,11 +4,11 @@
 
 | Who | Guessed from | Bug |
 |---|---|---|
-| A Rust pool | the youngest proof that it had seen, set back by any f + 1 replicas | [463](bug-463-leavers-hide-the-newcomers.md): any number of leavers may lie |
+| A Rust pool | the youngest proof that it had seen, set back by any f + 1 replicas | [463](bugs/bug-463-leavers-hide-the-newcomers.md): any number of leavers may lie |
 | `tess` | the machine's date, to warn and to hear more replicas | 463: the date may be wrong |
-| A gateway | the youngest proof of the last minute | [27](bug-27-old-states.md): that one has an age too |
-| An export | the machine's date, and a barrier if it had the owner's key | [810](bug-810-export-misses-saved-calls.md) |
-| A restarted client | the heights in its store | [1164](bug-1164-a-full-store-let-reads-go-back.md) |
+| A gateway | the youngest proof of the last minute | [27](bugs/bug-27-old-states.md): that one has an age too |
+| An export | the machine's date, and a barrier if it had the owner's key | [810](bugs/bug-810-export-misses-saved-calls.md) |
+| A restarted client | the heights in its store | [1164](bugs/bug-1164-a-full-store-let-reads-go-back.md) |
 
 To a client whose date is an hour behind, a replay of that hour is the hour itself. So no rule about clocks or about who agrees can end these. The proof must depend on something that the client has just made up.
 
@@ -49,4 +49,4 @@ The answer's time T lies between the drawing of the salt and the answer's coming
 
 `tess_client::solo` is unchanged. It cannot be made without a trusted time, takes a stale answer for none, and has no store. The on-sale's pools trust the machine's date as its buyers do, so no read of a sale waits.
 
-**Cost.** A pool's first read of each subnet waits for one block. A pool that asks replicas makes one request a minute for each subnet in use, in place of a guess by the date. On a subnet whose messages take 2 s that wait is about 20 s for each command: the test of [bug 94](bug-94-old-states-on-slow-subnets.md), with seven commands, took 210 s on a crowded machine. [Bug 3051](bug-3051-a-gateway-never-learned-the-time.md) has timings against version 15.
+**Cost.** A pool's first read of each subnet waits for one block. A pool that asks replicas makes one request a minute for each subnet in use, in place of a guess by the date. On a subnet whose messages take 2 s that wait is about 20 s for each command: the test of [bug 94](bugs/bug-94-old-states-on-slow-subnets.md), with seven commands, took 210 s on a crowded machine. [Bug 3051](bugs/bug-3051-a-gateway-never-learned-the-time.md) has timings against version 15.

@@ -1,8 +1,8 @@
 # A stored type's identity is declared
 
 **The problem.** Two types can have one description and two meanings: `pounds::Sum` and `pence::Sum`, or two aliases of `u64`. Versions 14 and 15 *inferred* whether such a type had moved or been replaced, from
-digests of its source, hashes of its shape, and which other types had moved with it. Each repair bred the next bug: [786](bug-786-aliases-and-namesakes.md), [1700](bug-1700-a-renamed-module-was-refused.md), [1701](bug-1701-a-type-in-mod-v1-was-refused.md),
-[1702](bug-1702-an-alias-could-not-always-come-or-go.md), [1708](bug-1708-an-imported-alias-changes-unseen.md), [1820](bug-1820-an-alias-of-a-map-hid-a-changed-unit.md), [1821](bug-1821-a-successor-that-reads-alike.md) and [2072](bug-2072-an-unchanged-type-passed-for-a-successor.md).
+digests of its source, hashes of its shape, and which other types had moved with it. Each repair bred the next bug: [786](bugs/bug-786-aliases-and-namesakes.md), [1700](bugs/bug-1700-a-renamed-module-was-refused.md), [1701](bugs/bug-1701-a-type-in-mod-v1-was-refused.md),
+[1702](bugs/bug-1702-an-alias-could-not-always-come-or-go.md), [1708](bugs/bug-1708-an-imported-alias-changes-unseen.md), [1820](bugs/bug-1820-an-alias-of-a-map-hid-a-changed-unit.md), [1821](bugs/bug-1821-a-successor-that-reads-alike.md) and [2072](bugs/bug-2072-an-unchanged-type-passed-for-a-successor.md).
 No inference can work. A type that has moved and a namesake that has replaced a deleted type give the same two modules, and so do `type Price = Pounds` and `type Price = Pence`.
 
 **The decision.** The author says what only the author knows, and replicas refuse until it is said. `sdk/interface/src/identity.rs` has three rules, and the digests, the shapes' hashes and the rule of joint moves are deleted.

@@ -1,7 +1,7 @@
 # Types in the state and in messages
 
-**The problem.** Plain `tess deploy` stored a balance of 490 as a debt, and read 500 pence as 5 or as 50,000, in eight ways (bugs [144](bug-144-decoded-by-another-module.md),
-[186](bug-186-types-change-places.md), [187](bug-187-leftover-upgrade-handlers.md) and [218](bug-218-deploys-changed-meanings.md)). Each earlier fix had the client guess better, from more modules, what the bytes meant.
+**The problem.** Plain `tess deploy` stored a balance of 490 as a debt, and read 500 pence as 5 or as 50,000, in eight ways (bugs [144](bugs/bug-144-decoded-by-another-module.md),
+[186](bugs/bug-186-types-change-places.md), [187](bugs/bug-187-leftover-upgrade-handlers.md) and [218](bugs/bug-218-deploys-changed-meanings.md)). Each earlier fix had the client guess better, from more modules, what the bytes meant.
 At 34bf4dbb, where that design can be read, it compared three descriptions and searched the histories of all the tenant's cells. It still needed `--force` to remove a timer that was never set.
 
 **The decision.** Replicas keep one invariant: all that a cell holds is described by its present module. They refuse an upgrade that would break it, and check each message that comes from outside the cell.
@@ -44,7 +44,7 @@ without a call in flight must keep an unused answer handler.
 
 ## Which items are a module's
 
-A cell depends on its callees' crates, and so it described their items too ([bug 219](bug-219-refused-for-a-callees-item.md)). Letting the cell's own item hide a library's namesake is wrong if the cell really uses both.
+A cell depends on its callees' crates, and so it described their items too ([bug 219](bugs/bug-219-refused-for-a-callees-item.md)). Letting the cell's own item hide a library's namesake is wrong if the cell really uses both.
 So each use of a library's item makes one volatile load of a marker, and `tess-build` drops the lines whose markers the linker has dropped. A module that is built without that step lists too much, which is safe.
 
 ## What a message names
@@ -82,8 +82,8 @@ With the checks switched off, 18 of the kit's 26 tests of upgrades fail. The oth
 
 ## An independent test
 
-It found wrong values in bugs [257](bug-257-conversions-were-lost.md), [258](bug-258-a-conversions-name-used-again.md), [259](bug-259-a-librarys-conversion-skipped.md) and [260](bug-260-const-parameters.md), and a needless refusal in
-[261](bug-261-a-rollback-locked-out-callers.md). A false `replaces!` still gives a wrong value: a library's fields changed places in the step from a module of version 5, and 490 read as 0. From version 9 that was refused.
+It found wrong values in bugs [257](bugs/bug-257-conversions-were-lost.md), [258](bugs/bug-258-a-conversions-name-used-again.md), [259](bugs/bug-259-a-librarys-conversion-skipped.md) and [260](bugs/bug-260-const-parameters.md), and a needless refusal in
+[261](bugs/bug-261-a-rollback-locked-out-callers.md). A false `replaces!` still gives a wrong value: a library's fields changed places in the step from a module of version 5, and 490 read as 0. From version 9 that was refused.
 
 Four cells on two subnets of four nodes took 542 calls, each of which set a timer and asked for randomness, whose handlers called the other subnet. Meanwhile `--all` ran three conversions, storage was cut to nothing and room to four calls,
 the tenant was suspended twice, and all nodes were killed twice. Every timer, callback, call and conversion ran once, and the first two in order.

@@ -29,11 +29,11 @@ One cell takes the first release and another the second. The first then takes th
 | `fn c(old: u64, _id: u64)`, which converts the key 9 by mistake | `fn c(_id: u64, old: u64)` | 900; 500 |
 | `p * pence::Unit::RATE` | `p * mils::Unit::RATE` | 500; 5,000 |
 
-The first two are how a tenant would correct a slip. The third is [bug 274](bug-274-different-conversions-one-digest.md) again, through an associated constant.
+The first two are how a tenant would correct a slip. The third is [bug 274](bugs/bug-274-different-conversions-one-digest.md) again, through an associated constant.
 
 ### The fix
 
-With [the fix](bug-480-twin-conversions.md) of 301eb873 all six were refused, the second tried without its `fee`. In bug 480's three, following the error's advice then gave 500 wherever it was due.
+With [the fix](bugs/bug-480-twin-conversions.md) of 301eb873 all six were refused, the second tried without its `fee`. In bug 480's three, following the error's advice then gave 500 wherever it was due.
 
 An `#[upgrade]`'s parameters are still outside its digest. `fn c(fee: u64, rate: u64)` became `fn c(rate: u64, fee: u64)` unseen, and `--upgrade 100 7` gave 135 in one cell and 507 in another.
 That matters less, since each deploy gives its own arguments anyway.
@@ -62,6 +62,6 @@ After each attempt every row was compared with a separate model of those writes.
 | After an import | Upgrading a cell that had had its conversions, and one that had not; going back past one | Each conversion ran once; refused |
 | Timers and numbers | Two subnets into three, imported three times, before and after a timer fell due | It ran once. One that had run did not run again, and a deleted cell's number was not used again |
 
-A build that is refused for want of a library's conversion does not write that library's lock. The library can then drop the conversion unseen, which is within [bug 276's limit](bug-276-a-library-drops-a-conversion.md).
+A build that is refused for want of a library's conversion does not write that library's lock. The library can then drop the conversion unseen, which is within [bug 276's limit](bugs/bug-276-a-library-drops-a-conversion.md).
 
 Not tried: libraries from git or a registry, families, outboxes, upgrades by orders, calls between cells during a migration or an export, and power cuts.

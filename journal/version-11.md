@@ -35,7 +35,7 @@ Every event was answered, and all 107 catch-ups were in time.
 | | | 81232 | 72 | **19,325** | **18,100** | **17,831** | 10,501 | 17.6 |
 
 The last two sales offer more than this machine carries: their backlog was answered after the sale had ended. `--scale 1` has not been run on it.
-**The drills `cold-state` and `overload` have not passed at full size.** [The journal](version-10.md) has those runs, and the comparison with version 9. Thirteen cold nodes [need more reads than one disk gives](bug-330-cold-state-collapses.md). State, Links and World [do not hold together](together.md).
+**The drills `cold-state` and `overload` have not passed at full size.** [The journal](version-10.md) has those runs, and the comparison with version 9. Thirteen cold nodes [need more reads than one disk gives](bugs/bug-330-cold-state-collapses.md). State, Links and World [do not hold together](together.md).
 
 ## Separate buyers
 

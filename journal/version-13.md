@@ -51,7 +51,7 @@ The calm sale's CPU is 0.61 of version 9's in the undisturbed runs, and 0.71 by 
 With `--buyers`, 34bf4dbb left 246,110, 313,937 and 200,758 events unanswered, and efe6604d 105,426, 18,799 and none. All other events were answered.
 
 Every record of efe6604d passed. **34bf4dbb's second sale with buyers did not,** with 44 violations. We saw two, each of a call that ran while the one before it had no outcome.
-That looks like [bug 500](bug-500-unheard-outcomes.md), which that build still has, but the record was not kept.
+That looks like [bug 500](bugs/bug-500-unheard-outcomes.md), which that build still has, but the record was not kept.
 
 ## What is left
 

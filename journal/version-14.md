@@ -1,6 +1,6 @@
 # What version 14's fixes cost
 
-**The question.** [Bug 700](bug-700-replay-reverses-a-call.md) adds a sync to each round and each call. What do buyers see of it, and of the other fixes?
+**The question.** [Bug 700](bugs/bug-700-replay-reverses-a-call.md) adds a sync to each round and each call. What do buyers see of it, and of the other fixes?
 
 7789a83c and cff64834 ran in turn, three times each, on a separate 32-core EPYC VM, with the quick profile: `onsale --subnets 4 --scale 0.25 --seed 61101`.
 Waits are in ms, and are the p99 of the worst window unless they say otherwise. All twelve sales passed their checker and met the first target.
@@ -26,7 +26,7 @@ and for 5 to 48 s during the others. So three runs neither show nor rule out a c
 
 The waits overlap. The host withheld 60 s of processor time from the sale that gave 308, 186 s from the 464, and 97 s from the 400. A calm sale takes about 5% more CPU and memory, outside version 13's range. We did not find which fix costs that.
 
-**Slow disks do pay.** With syncs of 0.75 s, up to a tenth of reads are refused ([bug 1324](bug-1324-header-sync-on-slow-disks.md)).
+**Slow disks do pay.** With syncs of 0.75 s, up to a tenth of reads are refused ([bug 1324](bugs/bug-1324-header-sync-on-slow-disks.md)).
 
 **Counted in the simulator,** an empty round has three syncs for two, one more poll, and 17 rows read for 12. Two of those look for [a migration](managers-turns.md), and three are for [incarnations](incarnations.md) and draws.
 

@@ -18,6 +18,6 @@ These ran on b19c7520's programs, on a shared machine at loads of 10 to 45.
 
 | Check | Result |
 |---|---|
-| The outside check, all 44 runs | 43 passed. `probes` showed [bug 2250](bug-2250-a-gateway-never-denied-a-subnet.md), and passes with its fix. That bug came with version 14, and had gone unseen because only parts of the check had been run since |
-| 10,000 seeds from 150400000 | 9,995 passed. Three showed [bug 2280](bug-2280-a-restart-forgot-a-release.md), and pass with its fix. Two show [bug 2281](bug-2281-a-block-past-the-excuse.md) |
+| The outside check, all 44 runs | 43 passed. `probes` showed [bug 2250](bugs/bug-2250-a-gateway-never-denied-a-subnet.md), and passes with its fix. That bug came with version 14, and had gone unseen because only parts of the check had been run since |
+| 10,000 seeds from 150400000 | 9,995 passed. Three showed [bug 2280](bugs/bug-2280-a-restart-forgot-a-release.md), and pass with its fix. Two show [bug 2281](bugs/bug-2281-a-block-past-the-excuse.md) |
 | One subnet that version 13 founded and loaded, with a backup, an export, a bridge's store and a box office with payments in flight | All was whole after the upgrade, after a restore and after a move |

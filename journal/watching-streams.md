@@ -85,7 +85,7 @@ That rule has since been deleted.
 
 ## Both failures came from the window
 
-We traced every request, answer and block. The [maker's window](bug-708-backlog-on-thin-links.md) had come after the limits were set, and had used up their margin.
+We traced every request, answer and block. The [maker's window](bugs/bug-708-backlog-on-thin-links.md) had come after the limits were set, and had used up their margin.
 
 **The seconds.** With liars at both ends the stream is short of throughput, and a call waits behind the backlog.
 

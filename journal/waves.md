@@ -73,7 +73,7 @@ One run each, with `--subnets 1` and the quick profile. All passed the checker. 
 ## Testing it
 
 Each test's host runs the groups on one thread. Its twin runs them in another order on up to eight, forgets its indexes before every block, and is now and then restarted or given a snapshot.
-Both stories in `waves.rs` passed seeds 2,000 to 6,999 at 33fec028. Running the older tests at width 8 found [bug 321](bug-321-groups-took-every-block.md).
+Both stories in `waves.rs` passed seeds 2,000 to 6,999 at 33fec028. Running the older tests at width 8 found [bug 321](bugs/bug-321-groups-took-every-block.md).
 Waves add no `unsafe` code, and were not run under a sanitizer. Two of the simulator's ordinary seeds in seven have width 2 or 8, with groups for any two cells.
 In 120 seeds they made 19,889 wide turns, and all passed. None undid a run in a group, which only execution's own tests reach.
 

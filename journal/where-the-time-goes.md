@@ -128,5 +128,5 @@ So the machines had made the difference, and our suspicion of the carriers was w
 This was before [hints](hints.md), which go at the first point.
 
 1. **The way into a block,** at twice its limit. On one machine [only 1% of batches miss their block](missed-blocks.md), and sealing earlier gained nothing. They have not been counted on separate machines, where this step is 35 ms longer.
-2. **The third vote,** whenever one machine of 13 is slow. [Bug 28](bug-28-later-liar.md) argues that one quorum cannot be enough.
+2. **The third vote,** whenever one machine of 13 is slow. [Bug 28](bugs/bug-28-later-liar.md) argues that one quorum cannot be enough.
 3. **One subnet's limit,** which lies below the 60,000 calls a second that the busiest gets at four times the load, on VMs that it shares with three other nodes. Nothing yet slows buys at their source when their stream lags.

@@ -105,6 +105,6 @@ By calculation, a change now writes 690 bytes of bucket, 720 of path and 720 for
 
 | | By calculation | Why not |
 |---|---|---|
-| Write a bucket as its changed rows and the place of an older record | 1.3 to 1.7 KB | Half of all cold lookups would take one more read, and [reads are what a cold node runs out of](bug-330-cold-state-collapses.md). |
+| Write a bucket as its changed rows and the place of an older record | 1.3 to 1.7 KB | Half of all cold lookups would take one more read, and [reads are what a cold node runs out of](bugs/bug-330-cold-state-collapses.md). |
 | Buckets of half the size | 1.5 KB | Every root changes, and the state [takes a third more memory](state-trie.md). |
 | Put those changed rows in the run of branches above the bucket, which a lookup reads anyway | about 1 KB, with no more reads | It is the best that we know. But each new leaf must remember its older record, which costs the executing thread a cache miss, and a leaf would lie in two segments, which cleaning, scrubbing and salvage all assume it does not. |

@@ -59,13 +59,13 @@ pub struct Listen {
     pub api: Option<String>,
     /// Serves metrics, probes and `tess backup`. It is off because it asks for no password. Turn it on for every node
     /// that is monitored or backed up, at an address that only your own machines reach. The gain was not measured, and
-    /// no journal entry covers the choice; journal/bug-35-interrupted-backups.md is about the backups.
+    /// no journal entry covers the choice; journal/bugs/bug-35-interrupted-backups.md is about the backups.
     pub admin: Option<String>,
     pub clients_max: NonZero<usize>,
     /// These addresses have connections that no stranger can evict, and go first when the node is short of time. The
     /// list is empty because only the operator knows whom to trust with that. Name your own gateways whenever you run
     /// any. The gain was not measured by itself. See journal/accounts.md and
-    /// journal/bug-68-stale-mark-and-renewed-heights.md.
+    /// journal/bugs/bug-68-stale-mark-and-renewed-heights.md.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<Prefix>,
     /// These addresses must speak the PROXY protocol, which keeps fairness by address behind a balancer. The list is empty

@@ -22,7 +22,7 @@ pub struct Account {
     /// With a policy, strangers' keys cannot fill the tenant's storage or use its cells as they like. There is none at
     /// first, because the tenant must then issue a pass to each user, and a call takes 112 bytes and one signature
     /// check more. Set one before opening anything scarce to the public. The gain was not measured, but without one 63
-    /// new keys held a section of 500 seats. See journal/admission.md and journal/bug-46-strangers-hold-seats.md.
+    /// new keys held a section of 500 seats. See journal/admission.md and journal/bugs/bug-46-strangers-hold-seats.md.
     pub pass_policy: Option<PassPolicy>,
     pub controls: Controls,
     /// Rule `import.closed`. Whether it has an import that has not ended.

@@ -1,7 +1,7 @@
 //! The calls whose clients have not heard an outcome, and the search for those outcomes in the subnet's certified log.
 //!
 //! The checker needs the outcome of every call that ran. Bots and forgers do not listen for theirs, and the client of a
-//! person can be so far behind that the outcome is pruned before it asks (journal/bug-500-unheard-outcomes.md).
+//! person can be so far behind that the outcome is pruned before it asks (journal/bugs/bug-500-unheard-outcomes.md).
 
 use std::time::{Duration, Instant};
 

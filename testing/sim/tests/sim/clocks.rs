@@ -149,7 +149,7 @@ fn a_node_whose_wall_clock_alone_shows_a_pause_serves_nothing_old() {
     assert_eq!(after_a_frozen_minute(true).status(0).unwrap().phase, Phase::Behind);
 }
 
-/// No node can tell this from a run without the pause: see `journal/bug-171-suspended-machines.md`.
+/// No node can tell this from a run without the pause: see `journal/bugs/bug-171-suspended-machines.md`.
 #[test]
 fn a_node_whose_clocks_all_hide_a_pause_cannot_prove_the_time() {
     let mut sim = after_a_frozen_minute(false);
