@@ -314,3 +314,62 @@ A 32-core EPYC VM without IFMA, with the quick profile. The first row is of baea
 | that with `--faults chaos` | 15,000 | 313, 335 | 639, 682 | 300, 650 |
 | `--scale 0.6` | 36,000 | 494; 1,506 | | 300 |
 | `--scale 1` | 60,000 | 9,559 | 10,690 | 500, 1,000 |
+
+## The launch in version 13
+
+`onsale --scale 1` [on separate machines](../docs/benchmarks.md#on-separate-machines): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 13 (683cf296), with the quick profile.
+The 104 nodes had 26 eight-core VMs with AVX-512 IFMA, whose network adds 2 ms or more to a round trip. In every run some VMs were denied a quarter to a half of their CPU. Every event was answered, and every catch-up was in time.
+
+| Options | Drivers | look | hold | buy | give | Target: look, hold, buy | Nodes' cores |
+|---|---|---|---|---|---|---|---|
+| none | 8 | 63 | 288 | 606 | 906 | 250, 500, 1,000 | 43 |
+| `--faults chaos` | 8 | 91 | 407 | 862 | 1,260 | 500, 1,000, 2,000 | 46 |
+| `--bots` | 16 | 103 | 651 | 1,206 | 1,174 | 500, 1,000, 2,000 | 69 |
+| `--buyers` | 48 | 243 | **504** | 813 | 999 | 250, 500, 1,000 | 47 |
+| `--buyers --faults chaos` | 48 | **997** | **1,624** | 1,902 | 2,140 | 500, 1,000, 2,000 | 51 |
+
+Version 17 (08157058) gave holds of 372 and buys of 804, and 881 and 1,898 with chaos, in one run each. The worst of its VMs was denied over half of its CPU.
+A typical hold took 243 ms, where the trips and the wait for a block need 130. [The journal](where-the-time-goes.md) shows where the rest goes.
+
+**The line Wait is missed:** it asks for holds of 200 and buys of 450, or 300 and 650 with faults.
+
+In the first three rows the users share a few sockets. **With a connection for each buyer the target is missed,** and the gateways take 62 to 65 more cores. With chaos, the buyers of 45 drivers met it, with holds of 896 to 953.
+The other three drivers were short of CPU. [The journal](the-launch.md) has the profiles, and worse runs on slower machines.
+
+## One machine in version 13
+
+Nodes and driver share a 32-core EPYC VM, with a yardstick of 36 to 62 µs. It lacks AVX-512 IFMA, so a signature takes 15 to 27 µs in a batch, and not 5. This is protocol version 13 (efe6604d), with the `quick` profile's settings and the seeds 61101 to 61103:
+
+    cargo xtask --quick onsale OPTIONS --seed SEED --out DIR
+
+**No sale meets its aim in all three runs.** The host withheld 3 to 11 cores from those marked †.
+
+| Options | Calls/s offered | hold | buy | Aim: hold, buy | Version 9's hold, run in turn |
+|---|---|---|---|---|---|
+| `--subnets 4 --scale 0.25 --seconds 15` | 15,000 | 210, 341†, 217 | 463, 710†, 476 | 200, 450 | 470; 10,036†; 10,464† |
+| that with `--faults chaos`, for 35 s | 15,000 | 376, 562†, 348 | 748; 1,119†; 638 | 300, 650 | 874; 8,485†; 23,054† |
+| that with `--bots`, for 10 s | 15,000 | 2,057†; 2,206†; 354 | 3,497†; 3,755†; 693 | 1,000; 2,000 | 9,962; 14,722†; 11,352 |
+| that with `--buyers`, for 10 s | 15,000 | ∞†; ∞†; 11,903 | ∞†; ∞†; 11,077 | 500; 1,000 | ∞; failed its checker†; ∞ |
+| `--scale 0.6 --seconds 12` | 36,000 | 8,540†; 7,193†; 1,999 | 10,138†; 10,305†; 3,618 | 300 | |
+| `--scale 1 --seconds 12` | 60,000 | 20,147†; 16,558†; 10,684 | 21,211†; 17,530†; 12,147 | 500; 1,000 | |
+
+Undisturbed, the first sale's nodes use 14.0 cores, which is 61% of version 9's. `--scale 0.6` waits for the one disk, and `--scale 1` and `--buyers` fill the processors.
+At `--subnets 2 --scale 0.1`, holds take 69% of the first version's time (3b8ebff), buys 85%, and the nodes 57% of its CPU. [The journal](version-13.md) has every run, and the profiles.
+
+Version 17 (08157058) gives holds of 211, 210 and 218 in the first sale, and buys of 464, 464 and 478, with the seed 82120. With chaos, holds take 303, 293 and 287, and buys 621, 599 and 618. At `--scale 0.7 --cell-kib 10 --seconds 12`, holds take 2,689, 4,199 and 3,574, and buys 4,411, 5,747 and 4,949. [The journal](version-17.md) has version 16 beside it.
+
+[Drills](../docs/drills.md#latest-runs) have the other lines of the second target.
+
+## One subnet in version 12
+
+`onsale --subnets 1 --seconds 20` with the standard state, the quick profile and protocol version 12. Each of 13 nodes had an EPYC VM of 8 cores, and the drivers four more. The round trip came to 34 to 45 ms.
+Every event was answered, and no promise was broken. **The line One show is missed,** because slower nodes' checkpoints run late. [The journal](one-show.md#version-12) has the builds and the other runs.
+
+| Options | Calls/s offered | look | hold | Its aim | buy | Nodes' cores |
+|---|---|---|---|---|---|---|
+| `--scale 0.5` | 30,000 | 55, 43, 61 | **261**, 242, **286** | 250 | 261, 242, 286 | 12 |
+| `--scale 1` | 60,000 | 54, 45, 53 | 318, 304, 327 | 500 | 316, 304, 327 | 23 |
+| `--scale 2.5` | 150,000 | 160 | **2,441** | 500 | **1,726** | 54 |
+| that with `--hot-cell 30000` | 150,000 | 133 | **1,789** | 500 | **1,601** | 53 |
+
+`--scale 1 --faults chaos` was last run on [version 11](earlier-benchmarks.md#one-subnet-in-version-11): holds took 865 ms (1,000), and two catch-ups were late. **On one 32-core machine, none of these sales has met its aim with the standard state.**

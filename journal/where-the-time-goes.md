@@ -123,10 +123,41 @@ But a typical buy at four times the load took 1,933 ms against 1,157, and its sl
 
 So the machines had made the difference, and our suspicion of the carriers was wrong for this case.
 
+## With five trips
+
+The question was whether [hints](hints.md) save their two trips on separate machines too. 970b5084 has them and 5a30bc25 does not. Both ran the full launch for 60 s, in turn on one set of such VMs, once each, with the seeds 91311 and 91312.
+Some of those VMs had no AVX-512, so the set is slower than the earlier ones. Every event was answered, and every record passed. With five trips **the limit is 98 ms** for a hold, and 261 for a crossing buy.
+
+| A hold's step: typical; slowest 1% | Kind | Limit | Calm, without | Calm | Chaos |
+|---|---|---|---|---|---|
+| the client gathers calls | waiting | 0 | 4; 5 | 4; 4 | 4; 5 |
+| until its block is made | sending 16, then waiting | 32 | 105; 215 | **83; 195** | 93; 232 |
+| the block and its batches arrive | sending | 16 | 27; 49 | 27; 51 | 26; 32 |
+| the vote is synced | disk | 0.5 | 6; 8 | 6; 7 | 5; 7 |
+| votes to notarize | sending | 16 | 22; 25 | 22; 24 | 24; 58 |
+| votes to finalize, and to confirm | sending and disk | 17 | 46; 70 | **44; 65** | 46; 78 |
+| the checkers' word, and earlier blocks | waiting | 0 | 1; 2 | 1; 3 | 1; 4 |
+| execution | computing | 0 | 14; 27 | 14; 33 | 16; 27 |
+| the header is synced, and its shares travel | disk and sending | 17 | 32; 37 | 32; 35 | 35; 79 |
+| the proof, the reply and its check | sending and computing | 0 | 20; 34 | -1; 13 | 1; 4 |
+| **a hold** | | **98** | 277; 471 | **231; 429** | 252; 525 |
+| **a crossing buy** | | **261** | 696; 1,039 | **637; 981** | 680; 1,166 |
+| of that, until its slices are in the far blocks | sending 32, then waiting | 64 | 170; 382 | 166; 343 | 179; 375 |
+| worst window's p99: hold, buy | | | 465; 1,044 | 419, 977 | 541; 1,205 |
+| a median block is executed by half, 90% and all | | | 112, 130, 153 | 110, 125, 141 | 113, 144, 1,243 |
+| and certified | | | 143, 154, 174 | 141, 149, 163 | 146, 154, 179 |
+
+Without hints, chaos gave 777 and 1,733. Of its 206 catch-ups, one was late without them, and two with them. The last step can be negative because a pool has its certificate before the median node does.
+
+In the calm sale the hosts computed for 44% of the time, were idle but for the disk for 3.5%, and were denied their processors for 12%. For the other 40% they waited for messages and timers.
+A node's threads ran for 0.60 cores, 0.13 of that in the kernel, and were queued for 0.34. The four hosts that were most often last had lost 23 to 29% of their CPU. The subnet with a double share had 63% of the slowest holds.
+
+**Hints take 46 ms off a typical hold, and as much off the worst window.** The limit fell by 32, so a hold still takes 2.4 times the limit.
+
 ## What stands in the way
 
-This was before [hints](hints.md), which go at the first point.
-
-1. **The way into a block,** at twice its limit. On one machine [only 1% of batches miss their block](missed-blocks.md), and sealing earlier gained nothing. They have not been counted on separate machines, where this step is 35 ms longer.
+1. **The way into a block** is still 51 ms over its limit. A round takes 62 ms where two trips are 32, and half of that difference is waited here.
 2. **The third vote,** whenever one machine of 13 is slow. [Bug 28](bugs/bug-28-later-liar.md) argues that one quorum cannot be enough.
-3. **One subnet's limit,** which lies below the 60,000 calls a second that the busiest gets at four times the load, on VMs that it shares with three other nodes. Nothing yet slows buys at their source when their stream lags.
+3. **Each trip takes 6 to 11 ms more than the wire,** and each sync 5, on hosts that four nodes share.
+4. **A buy's slices** take 166 ms against 64.
+5. **One subnet's limit.** With a machine for each node it answers [about 100,000 calls a second](one-show.md).
