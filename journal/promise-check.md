@@ -912,3 +912,8 @@ Hints met no restore that loses calls, and datagrams met neither that nor the up
 **Version 15.** The archives that the tests upgrade and restore were recorded three commits after 7d094140, its last. No export or bridge's store that it really wrote is among them, and its program was not run here.
 
 Not tried: Gatehouse, browsers, HTTP proxies, states of over 48 MB, an added subnet, and a restore of a whole subnet from before the upgrade.
+
+**On a quiet machine, at 5f6d2653,** 17 of its 18 runs passed side by side, `chaos13` among them, and all 46 controls were caught. Commit 0a91da51 holds the check, with a README.
+
+`orders` ended with an error before its record was judged: one new member was refused again and again. Its log shows a backup of subnet 2, then a `tess family --subnets` that first put the family there, and then the restore of that backup.
+So that subnet had probably lost the module, and the run never gave it again. It now repeats the last placement. That run passed, but its timing differed, so it did not meet the same case.
