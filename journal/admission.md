@@ -2,7 +2,7 @@
 
 All runs were on the 32-core Xeon VM while it was shared with builds and other runs, at load averages of 20 to 145. So they
 show what fails and what does not collapse, and little about speed. Each was made once. The rules are V1 to V5 in
-[docs/replica.md](../docs/replica.md#admission).
+[docs/replica.md](../docs/design/replica.md#admission).
 
 ## Forged calls locked out real ones
 
@@ -71,5 +71,5 @@ at 978 MiB, the backlog was gone 30 s after the drop, and new calls then met the
 
 The pass is checked in the same batch equation as the call, at one node only, so we built no cache for it. A call without a pass is
 refused with `TenantFull` and not with a new rejection, because an older client could not decode that, and would drop a socket that
-others share. (A client can now [say](../docs/api.md#the-socket) which rejections it knows, and [accounts](accounts.md) have replaced
+others share. (A client can now [say](../docs/reference/api.md#the-socket) which rejections it knows, and [accounts](accounts.md) have replaced
 the sharing by connection and the strict order of clients.)

@@ -42,7 +42,7 @@ The store is public, so a code cannot be a ticket's id. A signature would make a
 | refunds after a cancellation | 742 | 743 |
 
 The refunds' rate was suspiciously steady. We first blamed the bridge's window, but the sweep took 25 orders a block however small they were. It now counts writes. A new sealing key also synced its folder twice; that fix was not timed alone.
-[The benchmarks](../docs/benchmarks.md#a-tenants-tools) have today's figures.
+[The benchmarks](../docs/reference/benchmarks.md#a-tenants-tools) have today's figures.
 
 ## What the screenshots showed
 

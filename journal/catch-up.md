@@ -1,7 +1,7 @@
 # Coming back, and staying within memory
 
 Checkpoints, snapshots and eviction were built against models and the simulator. This is what happened when they first
-ran on real processes under load. The figures of every run are in [docs/drills.md](../docs/drills.md).
+ran on real processes under load. The figures of every run are in [docs/drills.md](../testing/drills/README.md).
 
 ## Writes can outrun the checkpoint
 

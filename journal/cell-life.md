@@ -72,4 +72,4 @@ From `drill lots`, with subnets of 13 at a 30 ms round trip and the quick profil
 **The aim of 10,000 a second was missed in 3 of the 3 runs on a busy machine.** One run at 670131c5 on a quiet 32-core EPYC opened 15,887 a second of 10,000 lots and 14,732 of 100,000, and closed 13,399 and 16,732. Nothing got steadily slower at ten times the size. The drill has 5,000 sellers with one call each under way, so 10,000 a second needs waits under 0.5 s.
 If a quiet run misses too, look first at the manager's inbox: past 32, cells' requests queue in rows of the state (rule I5), which costs each a write, a read and a delete.
 
-On protocol version 12, with no change for its sake, [three runs](../docs/benchmarks.md#a-tenants-tools) that had priority on a busy machine met the aim at both sizes. Each of the 5,000 sellers waits at least 180 ms, so the drill cannot show more than 28,000 a second.
+On protocol version 12, with no change for its sake, [three runs](../docs/reference/benchmarks.md#a-tenants-tools) that had priority on a busy machine met the aim at both sizes. Each of the 5,000 sellers waits at least 180 ms, so the drill cannot show more than 28,000 a second.

@@ -2,7 +2,7 @@
 
 The Rust client learns which replicas are bad from thousands of users. A buyer's browser has a handful of requests. With
 four of 13 replicas swallowing calls, every new buyer who picked one of them waited over 1.2 s for a hold, against a target of
-1 s. One replica that replayed old proofs kept a quarter of returning visitors in the past. [The policy](../docs/client-policy.md)
+1 s. One replica that replayed old proofs kept a quarter of returning visitors in the past. [The policy](../docs/design/client-policy.md)
 is the answer to both. This page says where its timers come from. Its rules for dialling were
 [replaced](storms.md) once they had collapsed gateways, and those for old proofs [were made stricter](truthful-clients.md).
 
@@ -33,7 +33,7 @@ compares three sources instead.
 
 ## What the drill showed
 
-[`drill browsers`](../docs/drills.md#browsers) plays 200 of the shipped clients beside lying nodes and gateways. On the quiet Xeon it missed
+[`drill browsers`](../testing/drills/README.md#browsers) plays 200 of the shipped clients beside lying nodes and gateways. On the quiet Xeon it missed
 once (release 1,036 ms, buy 2,179) and met every limit once (hold 776 ms, buy 1,015), with the same gateways and policy. A window holds about 30
 releases, so their 99th percentile is the slowest one.
 

@@ -8,7 +8,7 @@ changed to keep it wherever it could be. What is left is in the README's [known 
 | About | The weaker wording | Now | Left |
 |---|---|---|---|
 | Who is faulty | A node that began to lie after a wiped one was repaired could have a second block finalized | A third vote prevents that ([bug 28](bugs/bug-28-later-liar.md)) | A liar still counts until its keys are replaced, since a key that was once taken can sign for ever. That is in the fault assumption, and is no known issue |
-| Stopped nodes | Only P1 and P2 held with any number stopped | [promises.md](../docs/promises.md) says that only progress is lost. One restart no longer blocks an upgrade's stop ([bug 26](bugs/bug-26-upgrade-stop.md)) | |
+| Stopped nodes | Only P1 and P2 held with any number stopped | [promises.md](../docs/reference/promises.md) says that only progress is lost. One restart no longer blocks an upgrade's stop ([bug 26](bugs/bug-26-upgrade-stop.md)) | |
 | Progress within 5 s | The checker allowed 7 s, and excused a quorum with slow nodes | Slow nodes count as connected, and timers follow their lag ([bug 20](bugs/bug-20-false-distances.md), [bug 22](bugs/bug-22-slow-subnets.md)). The gauntlet allows 5 s. An on-sale's checker still adds the 2 s by which block time may be off | [bug 24](bugs/bug-24-hoarded-batches.md), [bug 29](bugs/bug-29-finalizing-waits-for-a-download.md), [bug 92](bugs/bug-92-long-replays.md) |
 | Exceptions to progress | A restart at a stop, a module that does not compile, reads from the disk, a full allowance for outcomes, a slice that cannot be decoded, a value too large to store | The first four are fixed ([bug 26](bugs/bug-26-upgrade-stop.md), [bug 2](bugs/bug-02-compiler-refusals.md), [bug 44](bugs/bug-44-unpaid-disk.md), [bug 79](bugs/bug-79-one-message-waits-for-the-disk.md), [bug 48](bugs/bug-48-outcome-allowance.md)). No honest subnet of one release sends such a slice, and it stops only its own stream. A cell's values and modules are limited to less than the state can store, and routing's rows that can outgrow a value take several ([bug 111](bugs/bug-111-rows-too-large-to-store.md)) | Part of [bug 48](bugs/bug-48-outcome-allowance.md). On a disk that is slower than gas assumes, the limit of [bug 79](bugs/bug-79-one-message-waits-for-the-disk.md), which has no test |
 | Silence | A replica could end its wait without a word | Every wait ends with an answer, `Unavailable` or the end of the connection ([bug 25](bugs/bug-25-requests-that-vanish.md)) | |

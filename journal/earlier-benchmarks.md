@@ -2,7 +2,7 @@
 
 This was `docs/benchmarks.md` until that page was cut to the current figures.
 
-Waits are in ms: the p99 of the worst 10 seconds, at a 30 ms round trip. [The target](../docs/onsale.md) has two rows:
+Waits are in ms: the p99 of the worst 10 seconds, at a 30 ms round trip. [The target](../gatehouse/onsale/README.md) has two rows:
 
 | | look | hold | buy | give |
 |---|---|---|---|---|
@@ -175,7 +175,7 @@ With 104 nodes on the Xeon at `--scale 0.5`, five seconds into the sale:
 
 ## Against etcd
 
-[The method](../docs/benchmarks.md#against-etcd) is unchanged.
+[The method](../docs/reference/benchmarks.md#against-etcd) is unchanged.
 
 | Three runs each | | calls/s | p99 ms | µs a call a node | Times etcd's rate (aim 3) |
 |---|---|---|---|---|---|
@@ -190,7 +190,7 @@ steps. It takes about five minutes. Two earlier runs, on the Xeon among builds, 
 ## Growth
 
 How streams are kept from costing more than they carry is in [journal/streams.md](streams.md). Past 26 subnets, makers also share out the
-streams ([L7](../docs/replica.md#streams)). With nothing but buys at a fixed pace, a node's round then costs 11% more among 76 subnets of 4 than among 8, where it cost 44% more.
+streams ([L7](../docs/design/replica.md#streams)). With nothing but buys at a fixed pace, a node's round then costs 11% more among 76 subnets of 4 than among 8, where it cost 44% more.
 Among 32 subnets of 13 it costs 8% more, where it cost 13%. [journal/many-subnets.md](many-subnets.md) has those runs, and what buys pay for it. The plot is older.
 
 ![CPU, messages and bytes for each call, against the number of subnets](../docs/images/growth.svg)
@@ -298,7 +298,7 @@ With chaos, two nodes took 21 and 22 s to serve after their last fault, where 10
 `cargo bench --profile quick -p gatehouse-onsale --bench execution -- 1 5 80 1 4 WIDTH` routes, runs and hashes the launch's calls on one subnet: 40,000 cells in memory, and 4,700 calls a block.
 These are three runs of 39d5f851 on a separate 32-core EPYC VM. The aims are 8 µs at width 1 and 2.5 at width 8, and **both are missed**. [The journal](waves.md) has the profile.
 
-| [Width](../docs/routing.md#groups) | 1 | 2 | 4 | 8 |
+| [Width](../docs/design/routing.md#groups) | 1 | 2 | 4 | 8 |
 |---|---|---|---|---|
 | µs a call | 9.9, 12.0, 10.0 | 5.6, 8.1, 7.1 | 3.5, 5.0, 3.5 | 3.0, 3.5, 2.9 |
 | µs of CPU a call | 10.0, 12.1, 10.1 | 10.2, 14.0, 12.4 | 11.1, 15.1, 11.1 | 13.9, 17.8, 15.3 |
@@ -317,7 +317,7 @@ A 32-core EPYC VM without IFMA, with the quick profile. The first row is of baea
 
 ## The launch in version 13
 
-`onsale --scale 1` [on separate machines](../docs/benchmarks.md#on-separate-machines): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 13 (683cf296), with the quick profile.
+`onsale --scale 1` [on separate machines](../docs/reference/benchmarks.md#on-separate-machines): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 13 (683cf296), with the quick profile.
 The 104 nodes had 26 eight-core VMs with AVX-512 IFMA, whose network adds 2 ms or more to a round trip. In every run some VMs were denied a quarter to a half of their CPU. Every event was answered, and every catch-up was in time.
 
 | Options | Drivers | look | hold | buy | give | Target: look, hold, buy | Nodes' cores |
@@ -358,7 +358,7 @@ At `--subnets 2 --scale 0.1`, holds take 69% of the first version's time (3b8ebf
 
 Version 17 (08157058) gives holds of 211, 210 and 218 in the first sale, and buys of 464, 464 and 478, with the seed 82120. With chaos, holds take 303, 293 and 287, and buys 621, 599 and 618. At `--scale 0.7 --cell-kib 10 --seconds 12`, holds take 2,689, 4,199 and 3,574, and buys 4,411, 5,747 and 4,949. [The journal](version-17.md) has version 16 beside it.
 
-[Drills](../docs/drills.md#latest-runs) have the other lines of the second target.
+[Drills](../testing/drills/README.md#latest-runs) have the other lines of the second target.
 
 ## One subnet in version 12
 

@@ -1,6 +1,6 @@
 # The drills' earlier runs
 
-These are the runs up to protocol version 10, and the first of version 11, with each drill as it then was. [The manual](../docs/drills.md) has today's.
+These are the runs up to protocol version 10, and the first of version 11, with each drill as it then was. [The manual](../testing/drills/README.md) has today's.
 
 Every run is listed, the misses too. Those before the last round were on one 32-core Xeon VM with one disk, shared with builds and with each other
 (load average 40 to 220, unless it says otherwise), at raised priority. Runs marked * used the `dev` profile at `opt-level = 3`, with its assertions.
@@ -89,7 +89,7 @@ to 336 ms in each 10 s. [The journal](catch-up.md) has the causes and the mends.
 
 ## cold-state
 
-The line [State](../docs/onsale.md#the-second-target) on one subnet of 13 at 7,500 calls/s, for 90 s, with a sixteenth of the line's state and cache: 1.6 GB of live rows and
+The line [State](../gatehouse/onsale/README.md#the-second-target) on one subnet of 13 at 7,500 calls/s, for 90 s, with a sixteenth of the line's state and cache: 1.6 GB of live rows and
 128 MiB, at a width of 4. One node restarts halfway. It judges the first row, the restart (10 s) and a node's memory beside its cache (2 GiB). DIR must be on a disk
 that gives 20,000 reads a second for each node. The drill reports what it gives, and `--nodes N` runs a smaller subnet.
 **The full form [has not passed](version-10.md#what-failed).**
@@ -102,7 +102,7 @@ In the full form, `europe` has passed once. **`world` [missed its row in one win
 
 ## thin-links
 
-The line [Links](../docs/onsale.md#links) on one subnet of 13 at 7,500 calls/s. Four nodes are wiped after 5 s. In the scenario `300` every link has 300 Mbit/s, and in `100` it has 100.
+The line [Links](../gatehouse/onsale/README.md#links) on one subnet of 13 at 7,500 calls/s. Four nodes are wiped after 5 s. In the scenario `300` every link has 300 Mbit/s, and in `100` it has 100.
 It judges the second row, and that each wiped node serves before the sale ends and has used 70% of its link until then. It needs root.
 The full form has [passed once](promise-check.md#the-last-runs-of-version-10) on a quiet machine. **On busy ones, sales like it [miss these limits](bulk-budget.md#figures).**
 
@@ -356,7 +356,7 @@ At `9804f16` it passed again, alone on a 32-core EPYC: holds waited 188 ms, the 
 Gatehouse requires passes, and has no allowance for guests. New keys, forgeries that carry a true pass, and false or stolen passes
 each come at 6,000 calls a second. The holders must meet the second row, and the cell that is attacked may gain no stranger's nonce.
 It passed on the shared Xeon at a load average of 92: holds waited 477 ms (1,000), and none of the million calls ran.
-With [accounts](../docs/replica.md#accounts) it passed again, alone on a 32-core EPYC: holds waited 190 and 199 ms in two runs, and the nodes used 2.9 and 3.3 cores.
+With [accounts](../docs/design/replica.md#accounts) it passed again, alone on a 32-core EPYC: holds waited 190 and 199 ms in two runs, and the nodes used 2.9 and 3.3 cores.
 
 ## browsers
 

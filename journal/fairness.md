@@ -3,7 +3,7 @@
 **The problem.** Gas was shared fairly ([scheduling](scheduling.md)), and so was each batch. We expected `greedy-tenant` to
 find a weak spot or two. In its first run Gatehouse missed the second row under every attack. That run also had too few
 cores, so it could not tell the causes apart; we found most of them by reading the code with its figures in hand, and mended
-them together. Their separate effects were not measured. All runs are in [docs/drills.md](../docs/drills.md).
+them together. Their separate effects were not measured. All runs are in [docs/drills.md](../testing/drills/README.md).
 
 The lesson is that gas is spent last. By then a call has been checked, spread, logged and routed, and a message has been put in a
 stream. Each of those is one queue for all tenants, and is fair only if it is short.

@@ -1,7 +1,7 @@
 # The first five minutes
 
 An author cannot see what a tutorial leaves out. So someone who had read nothing else followed
-[the tutorial](../docs/tutorial.md) word for word in an empty folder, and then made the mistakes that a newcomer makes. They began
+[the tutorial](../docs/build/tutorial.md) word for word in an empty folder, and then made the mistakes that a newcomer makes. They began
 with a built `tess`, so `cargo install` was not timed, and the machine had a compiler for WebAssembly, so none was fetched.
 
 One run, on a 32-core Xeon VM at a load average of 140 to 690. Only `tess dev` had raised priority.

@@ -3,7 +3,7 @@
 ## The problem
 
 One `operator.key` could give any tenant to any key with one `tess admit`, and it could never be replaced. No consortium can accept either.
-[The manual](../docs/governance.md) says what there is now. These options were reasoned about, and only the chosen ones were built.
+[The manual](../docs/operate/governance.md) says what there is now. These options were reasoned about, and only the chosen ones were built.
 
 ## How k of n sign
 

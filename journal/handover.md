@@ -3,7 +3,7 @@
 ## The problem
 
 A network was frozen at its founding. A member that left, or whose key leaked, used up one of the f for ever, and a new protocol version took two edits and two restarts by everyone.
-[The rules](../docs/protocol.md#epochs) say what there is now, and [the model](handover-model.md) came first. The options below were reasoned about, and only the chosen ones were built.
+[The rules](../docs/design/protocol.md#epochs) say what there is now, and [the model](handover-model.md) came first. The options below were reasoned about, and only the chosen ones were built.
 
 ## Decisions
 
@@ -36,7 +36,7 @@ In the simulator, with 13 nodes, a 30 ms round trip and a call every 20 ms, the 
 | All up, and all shares renewed | 180 ms | 360 ms |
 | Four dead, and replaced | 220 ms | 460 ms |
 
-[`drill changes`](../docs/drills.md#changes) has the figures on real processes. The switch of release took these steps to get there. Each line is one run of two subnets of 13 at 6,000 calls/s, on 16 cores
+[`drill changes`](../testing/drills/README.md#changes) has the figures on real processes. The switch of release took these steps to get there. Each line is one run of two subnets of 13 at 6,000 calls/s, on 16 cores
 of a busy machine, so the differences are no more than hints.
 
 | Build | Load average | Last certificate to serving | hold: worst p99, longest (ms) | buy |

@@ -62,7 +62,7 @@ with raised priority:
 | 8 x 13 | 5.1, 4.2 | 31, 27 | 89 KB |
 
 Everyone connects to everyone, so the cost grows with the square. 988 nodes have not been tried; on one machine they would
-need a million connections. [docs/drills.md](../docs/drills.md) has a sale on such keys.
+need a million connections. [docs/drills.md](../testing/drills/README.md) has a sale on such keys.
 
 ## A wrong guess nearby
 

@@ -36,7 +36,7 @@ An import writes the stores before their cells exist. It counts its parts, so th
 
 ## Figures
 
-They are from `crates/tess/benches/tenant.sh` on a machine at a load average of 70 to 150. [The benchmarks](../docs/benchmarks.md#a-tenants-tools) have today's.
+They are from `crates/tess/benches/tenant.sh` on a machine at a load average of 70 to 150. [The benchmarks](../docs/reference/benchmarks.md#a-tenants-tools) have today's.
 
 **The first export ran at a flat 12.6 MB/s,** though 48 pages of 128 KiB were under way and `tess` used a tenth of a core. The client's own budget for a link held it back: a request pays for an answer of 16 KiB, and the rest counts
 as a liar's flood. Crediting whole pages would have let a liar and a client take eight times as much of a gateway's thread. So a scan asks for 16 KiB at a time, with up to 256 under way. On four nodes, 300,000 rows then took 1.3 s where they had taken 2.5, though the second `tess` was also built with more optimization.

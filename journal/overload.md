@@ -44,7 +44,7 @@ The offered rates differ by an eighth, so this is not an exact pair. The drill h
 
 - Whoever can fill blocks can keep the pace from stretching. That costs CPU, and nothing else.
 - A call that is held back starts only when the one before it has its outcome, which is a round trip and a block later than if it had waited in the state.
-- The budget is a pool's. Separate buyers have [their own policy](../docs/client-policy.md), which did not change.
+- The budget is a pool's. Separate buyers have [their own policy](../docs/design/client-policy.md), which did not change.
 
 ## Seed 10402242
 

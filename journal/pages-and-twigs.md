@@ -1,6 +1,6 @@
 # Pages and twigs: the state's layout on disk
 
-[The manual](../docs/store.md) describes it.
+[The manual](../docs/design/store.md) describes it.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The promises, checked by an outsider
 
 The standard on-sale is one shape of traffic under four schedules, and the system grew up with it. This check was made by
-someone who had written none of the system. It listed [the promises](../docs/promises.md) again from the documents, and
+someone who had written none of the system. It listed [the promises](../docs/reference/promises.md) again from the documents, and
 wrote [the gauntlet](../testing/gauntlet/README.md) to press on them with other shapes. Repeat it after the last fixes of
 any release:
 
@@ -198,7 +198,7 @@ The new schedules were drawn at random, and are of four kinds:
 In these, a subnet with an honest quorum never went more than 2.8 s without answering a call (limit 5). Calls waited up to 16 s, since
 quorums were brief. In the trials the longest stall was 2.8 s, the slowest return 4.7 s, and the slowest after a wipe or rewind 2.6 s.
 
-**A second checker**, written in Python from [the record's format](../docs/record.md), read all 65 records, with 3.2 million outcomes. It
+**A second checker**, written in Python from [the record's format](../gatehouse/checker/README.md), read all 65 records, with 3.2 million outcomes. It
 checked holders of seats, money, saved calls against the final state, roots, nonce order, the heights of reads, and resends, and found
 nothing. One record was doctored in six ways, one for each of those but the last, and it caught each under the right name.
 
@@ -219,7 +219,7 @@ It has [since been replaced](changed-tests.md#two-checks-of-the-simulator-and-on
 
 - **P22 to P27.** The VMs lacked the lodger's module, so `alarms`, `editions`, `quotas`, `furnace` and `wipe-relay` were not run.
   `bad-disks` could not start, for want of the archive's. No other drill was run.
-- These promises are new. [The list](../docs/promises.md) does not name them, and a record does not show them:
+- These promises are new. [The list](../docs/reference/promises.md) does not name them, and a record does not show them:
   - An old state is marked as stale (F3 to F8), and a client keeps to its budget of dials (C4).
   - A suspended tenant takes no calls, a call without a pass is rejected, and older clients get rejections that they can decode.
   - A proof may stop at a range's limit and no sooner, and a retained height is kept while it is read.
@@ -300,7 +300,7 @@ protocol version raised to 7 by hand.
 
 | Runs | What they do |
 |---|---|
-| `up5`, `up6`, each also `full` and `big` | An upgrade from a real build of version 5 or 6, as [operations.md](../docs/operations.md#upgrading) says. Some 80 to 220 calls are accepted and unanswered at the stop. One tenant is suspended and one node misses the stop; power cuts and wipes follow. `full` has small quotas and two tenants, and `big` a tenant of 80 MB |
+| `up5`, `up6`, each also `full` and `big` | An upgrade from a real build of version 5 or 6, as [operations.md](../docs/operate/operations.md#upgrading) says. Some 80 to 220 calls are accepted and unanswered at the stop. One tenant is suspended and one node misses the stop; power cuts and wipes follow. `full` has small quotas and two tenants, and `big` a tenant of 80 MB |
 | `rush2`, `rival2`, `rivalchaos` | More chains than there is room for, of one tenant or two, with wipes, lowered quotas, power cuts and cuts |
 | `held` | A suspension without grace, which is not lifted until 100 chains that move money are answered |
 | `cold` | Calls of 1,024 rows all over 96 MB, while nodes restart, rewind and take snapshots |
@@ -658,7 +658,7 @@ One tester who had written none of the code extended the outside check to widths
 
 ### What is new
 
-Each run is judged by all the older promises too. Every step is a command of [operations.md](../docs/operations.md#replacing-members).
+Each run is judged by all the older promises too. Every step is a command of [operations.md](../docs/operate/operations.md#replacing-members).
 
 | Id | Promise | Runs |
 |---|---|---|

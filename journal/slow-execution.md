@@ -1,7 +1,7 @@
 # Execution falls behind
 
 **The problem.** Consensus does not wait for execution, so nothing in it stops finalized blocks from piling up. The excess has to be
-refused before it is ordered, since afterwards it must run. The runs are in [docs/drills.md](../docs/drills.md).
+refused before it is ordered, since afterwards it must run. The runs are in [docs/drills.md](../testing/drills/README.md).
 
 ## Two brakes
 

@@ -1,7 +1,7 @@
 # A slow subnet
 
 **The problem.** Messages for a subnet that has slowed must not pile up without end, nor hold up those for others, and none that was
-accepted may be lost. The runs are in [docs/drills.md](../docs/drills.md).
+accepted may be lost. The runs are in [docs/drills.md](../testing/drills/README.md).
 
 ## The design
 

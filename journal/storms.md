@@ -10,7 +10,7 @@ connections that opened. The same fixed limits took a slow link for a dead gatew
 
 ## The design
 
-**Dials belong to the client, and not to a request.** [The policy](../docs/client-policy.md) follows from that. A buyer makes about
+**Dials belong to the client, and not to a request.** [The policy](../docs/design/client-policy.md) follows from that. A buyer makes about
 five requests, too few to learn a retry ratio from, so it gets a fixed budget of three dials and then waits. Gateways cannot rely on
 that, so they also queue handshakes and skip those whose client has left ([connections](connections.md)).
 
@@ -26,7 +26,7 @@ The primary is not stored: it is the best source that has an open connection.
 
 ## What the drill measured
 
-These are runs of [`drill storms`](../docs/drills.md#storms) on a quiet 32-core EPYC, with 17,000 buyers at four gateways.
+These are runs of [`drill storms`](../testing/drills/README.md#storms) on a quiet 32-core EPYC, with 17,000 buyers at four gateways.
 Recovery is the time from the trigger's end until every second's looks and holds meet the second row.
 
 | Gateways paused for 2 s | Recovery, at 0.15 core each | Dials for each buyer | Recovery, at 0.25 core | Dials |

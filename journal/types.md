@@ -5,7 +5,7 @@
 At 34bf4dbb, where that design can be read, it compared three descriptions and searched the histories of all the tenant's cells. It still needed `--force` to remove a timer that was never set.
 
 **The decision.** Replicas keep one invariant: all that a cell holds is described by its present module. They refuse an upgrade that would break it, and check each message that comes from outside the cell.
-The rules are `types.upgrade`, `types.messages` and `types.untyped` in [routing.md](../docs/routing.md).
+The rules are `types.upgrade`, `types.messages` and `types.untyped` in [routing.md](../docs/design/routing.md).
 
 ## What it costs
 

@@ -9,7 +9,7 @@
 | replicas' CPU, s | 463, 459, 459 | 290, 278, 295 | 0.63 | half |
 | driver's CPU, s | 35, 34, 34 | 31, 30, 32 | 0.90 | |
 
-**All three aims are missed.** The driver now sends later: its worst p99 is 9 to 10 ms behind the trace, and was 3 to 4. [The manual](../docs/benchmarks.md#on-one-machine) has the new build's other sales.
+**All three aims are missed.** The driver now sends later: its worst p99 is 9 to 10 ms behind the trace, and was 3 to 4. [The manual](../docs/reference/benchmarks.md#on-one-machine) has the new build's other sales.
 
 ## Version 10, as the manual had it
 
@@ -18,7 +18,7 @@ Nodes and driver share a 32-core EPYC VM, with a yardstick of 36 to 41 µs. This
 
     cargo xtask --quick onsale OPTIONS --seconds 20 --seed SEED --out DIR    # 38 seconds with faults
 
-Each sale ran twice. The VM's host was quiet for seed 81231, and withheld 1.7 cores on average for 81232. Misses of [the targets](../docs/onsale.md#the-target) are in bold.
+Each sale ran twice. The VM's host was quiet for seed 81231, and withheld 1.7 cores on average for 81232. Misses of [the targets](../gatehouse/onsale/README.md#the-target) are in bold.
 Every event was answered, and all 107 catch-ups were in time.
 
 | Options | Calls/s | Seed | look | hold | buy | give | Median hold | Nodes' cores |
@@ -39,7 +39,7 @@ The last two sales offer more than this machine carries: their backlog was answe
 
 ## Separate buyers
 
-With `--buyers` every user has [a TLS connection of its own](../docs/onsale.md#pooled-users-and-separate-buyers). In a sale's first ten seconds an event then costs the gateways 330 µs, and the driver 380.
+With `--buyers` every user has [a TLS connection of its own](../gatehouse/onsale/README.md#pooled-users-and-separate-buyers). In a sale's first ten seconds an event then costs the gateways 330 µs, and the driver 380.
 These are of protocol version 11, with the quick profile. [The journal](separate-buyers.md) has every run, with its build and machine.
 
 | Options | Machines | look | hold | buy |

@@ -77,7 +77,7 @@ Overload, one subnet's rows, and buyers with `chaos` were not run.
 
 ## etcd
 
-[The benchmarks](../docs/benchmarks.md#against-etcd) have two runs, and there was no time for a third. Our limit of 380 s ended the first before its last step, when the subnet had passed 45,254 calls a second and failed 53,816.
+[The benchmarks](../docs/reference/benchmarks.md#against-etcd) have two runs, and there was no time for a third. Our limit of 380 s ended the first before its last step, when the subnet had passed 45,254 calls a second and failed 53,816.
 The host was withholding CPU around the second, where the subnet failed 38,054 by 4 ms.
 
 [The drills](drills-of-version-13.md) have a page of their own.

@@ -25,7 +25,7 @@ Further servers need no agreement. Those in the first one's folder find its brid
 
 ## Where the time goes
 
-These are the first five runs of [the drill](../docs/drills.md#crowd) at its full size. **None met every limit, and the machine was never quiet.** It has 32 cores. The first three had the quick profile, and the others that of the tests, with the threaded gateway and the new store.
+These are the first five runs of [the drill](../testing/drills/README.md#crowd) at its full size. **None met every limit, and the machine was never quiet.** It has 32 cores. The first three had the quick profile, and the others that of the tests, with the threaded gateway and the new store.
 
 | | 1, on four cores | 2 | 3 | 4, the present pages | 5, the same |
 |---|---|---|---|---|---|

@@ -27,7 +27,7 @@ Hashing and freeing run on the same threads after the block, and not beside the 
 
 ## Figures
 
-[The manual](../docs/benchmarks.md#execution-alone) has the benchmark and the figure for each width. These are from the same three rounds, on a separate 32-core machine whose host withheld some CPU in the second.
+[The manual](../docs/reference/benchmarks.md#execution-alone) has the benchmark and the figure for each width. These are from the same three rounds, on a separate 32-core machine whose host withheld some CPU in the second.
 Commit 0401460c has the switches.
 
 | µs a call | Round 1 | 2 | 3 |
@@ -58,7 +58,7 @@ Commit 0401460c has the switches.
 
 ## Real sales
 
-[The manual](../docs/benchmarks.md#one-subnet) has the last ones, which reached 150,000 calls a second. Their blocks ran for 3.2 µs a call. These are the earlier ones, on a busier machine.
+[The manual](../docs/reference/benchmarks.md#one-subnet) has the last ones, which reached 150,000 calls a second. Their blocks ran for 3.2 µs a call. These are the earlier ones, on a busier machine.
 One run each, with `--subnets 1` and the quick profile. All passed the checker. Waits are a hold's median and its p99 in the worst window, in ms.
 
 | Options | Machine | Waits | |

@@ -74,7 +74,7 @@ waived while finalization lags, which is when block time promises nothing.
 
 The `weak-makers` drill adds what the simulation above lacks: 2 MB blocks, and 200 Mbit/s a node. Consensus needed no change. Blocks
 name batches by hash, so a rival block costs a kilobyte, and no run had more than two heights unfinalized. All that went wrong was
-in how batches travel. The runs are in [docs/drills.md](../docs/drills.md).
+in how batches travel. The runs are in [docs/drills.md](../testing/drills/README.md).
 
 **Letting votes overtake batches was a mistake.** A batch takes 60 ms or more to leave on such a link, and votes wait behind it, so we
 moved batches to the links' bulk lane. The longest pause did fall, from 1.09 s to 0.78 s. But bytes sent for each finalized byte went

@@ -7,7 +7,7 @@ One 32-core machine cannot say: the launch fills it, so every step there shows o
 
 ## Method
 
-This is the code of version 16 (37eb8d4c) with the logging for [`cargo xtask timeline`](../docs/onsale.md#where-the-time-went), built with the quick profile. It is the launch's full size: 104 nodes on 26 eight-core VMs, and 8 more VMs as drivers.
+This is the code of version 16 (37eb8d4c) with the logging for [`cargo xtask timeline`](../gatehouse/onsale/README.md#where-the-time-went), built with the quick profile. It is the launch's full size: 104 nodes on 26 eight-core VMs, and 8 more VMs as drivers.
 Each column is one run, and every record passed the checker. The VMs' clocks were set to one another's before each run. Their network adds 2.3 ms to a round trip at the median, so a trip is 16 ms.
 Their hosts withheld 8 to 17% of the CPU on average, and up to 36% from single VMs.
 

@@ -1,4 +1,4 @@
-# What to do about each is in docs/alerts.md, under its name.
+# What to do about each is in docs/operate/alerts.md, under its name.
 #
 # A third of a subnet may be slow, or lie to its operator too. So an alert about a subnet goes by its median node.
 groups:

@@ -1,4 +1,4 @@
-# What to do about each is in docs/alerts.md, under its name.
+# What to do about each is in docs/operate/alerts.md, under its name.
 groups:
   - name: gateways
     rules:

@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each: how it showed, its cause, the fix, the test and the cost. Those that are still open are under [Known issues](../../docs/known-issues.md).
+One page for each: how it showed, its cause, the fix, the test and the cost. Those that are still open are under [Known issues](../../docs/reference/known-issues.md).
 
 | | |
 |---|---|

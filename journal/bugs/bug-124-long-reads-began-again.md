@@ -5,7 +5,7 @@
 **Cause.** Both were being read when the nodes began to lie, and each had a page refused with `HeightNotRetained`, which is allowed when the replica that keeps the height is faulty. The client then threw away all that it had, so a read could take twice its
 time. Earlier runs had shown 9.4 and 9.5 s. Since [bug 56](bug-56-dripping-pages.md) a rival read takes half of a slow link for 2 s, which probably took the double over the limit.
 
-**Fix** (rule H7 of [the client policy](../../docs/client-policy.md#hedging)). A cell's store never changes while its `seq` stands still, and every first page shows `seq`. So a new try, or a rival, asks only for what is left after the furthest page so far. If
+**Fix** (rule H7 of [the client policy](../../docs/design/client-policy.md#hedging)). A cell's store never changes while its `seq` stands still, and every first page shows `seq`. So a new try, or a rival, asks only for what is left after the furthest page so far. If
 `seq` is the same, the earlier pages are true of the new height too. If not, it starts from the beginning. Ranges outside the cell's store are never carried over. And once every source has had its turn as a rival, the turns begin again at once, where a trial was left out.
 
 **Tests.** The two named "a long read that loses its height ...". The second holds the other side: no value of an older state is returned. On a make-believe slow link, on which a read took 6.1 s, the height was also lost at nine different times. When its

@@ -1,6 +1,6 @@
 # Bug 125: a browser that is kept waiting has more connections, and dials more often, than is promised
 
-**How it showed.** The promise is that a browser has at most three connections and keeps to the budget of rule C4 of [the client policy](../../docs/client-policy.md), which is two dials a minute in a long wait. An independent reader ran the
+**How it showed.** The promise is that a browser has at most three connections and keeps to the budget of rule C4 of [the client policy](../../docs/design/client-policy.md), which is two dials a minute in a long wait. An independent reader ran the
 TypeScript client in simulated time, before 3 to 18 make-believe gateways with 18 kinds of fault. It had up to seven sockets at once. These are its dials a minute, in an outage of ten minutes during which the application made a read every 5 s:
 
 | Gateways | Before bugs 60 and 93 were fixed | After | Now |

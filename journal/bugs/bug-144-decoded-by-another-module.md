@@ -9,7 +9,7 @@
 and a read, watch or call fails with `InterfaceChanged` if that module declares what it uses in another way. The storefront is served with its modules' hashes, so it fetches only those of an upgrade. It then asks for a reload.
 
 **Fix for calls.** The first fix read the cell's row before a call and after its outcome. That could not stop an upgrade from overtaking a signed call, and the same tester's `set` then stored a balance as a debt.
-Nor did it see an upgrade that was put back. So now execution checks ([rule I7](../../docs/routing.md), [typed calls](../../docs/api.md#typed-calls)):
+Nor did it see an upgrade that was put back. So now execution checks ([rule I7](../../docs/design/routing.md), [typed calls](../../docs/reference/api.md#typed-calls)):
 
 - A call may name the type of its arguments, by a digest that its id and signature cover. When its handler is about to run, it fails as `Invalid` unless the module's interface gives the same.
 - Its reply or refusal starts with the digest of the type that the last handler declares. An answer handler cannot be refused, because its chain may hold money, so the client is told what it wrote instead.

@@ -4,7 +4,7 @@
 
 **Cause.** Only the first page was held to the height that the user had seen. The Rust client and the driver's buyers did the same.
 
-**Fix** (rule F9 of [the client policy](../../docs/client-policy.md#freshness)). The height is judged again when the last page has come. If the user has seen a newer one, or the pages took over 5 s, the client reads the cell's row, and
+**Fix** (rule F9 of [the client policy](../../docs/design/client-policy.md#freshness)). The height is judged again when the last page has come. If the user has seen a newer one, or the pages took over 5 s, the client reads the cell's row, and
 gives the same entries the new height if `seq` has stood still. Otherwise it reads again, a bounded number of times, and then gives what it has **marked as stale**. No client can promise both the newest state and an end, to a user who sees new heights
 faster than a changing cell can be read, and bugs [56](bug-56-dripping-pages.md) and [124](bug-124-long-reads-began-again.md) ask for the end.
 

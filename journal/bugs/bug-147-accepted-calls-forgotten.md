@@ -5,7 +5,7 @@ its verdict. The storefront said of a gift under way that its receipt had expire
 
 **Cause.** Honest replicas say `NonceUsed` once the `Accepted` is pruned. The client ended a call on lasting rejections whether or not it had been accepted, and did not store that it had.
 
-**Fix** (rules E1 and E2 of [the client policy](../../docs/client-policy.md#what-a-call-ends-with)). `Accepted` is stored with the call, and no rejection ends it then. That alone would keep for ever a call whose verdict
+**Fix** (rules E1 and E2 of [the client policy](../../docs/design/client-policy.md#what-a-call-ends-with)). `Accepted` is stored with the call, and no rejection ends it then. That alone would keep for ever a call whose verdict
 expired while its user was away, since no replica can tell the two cases apart. The cell's state can, so a wait takes the option `isUnderWay`, by which the application decides. The storefront looks at the wallet's purchases and gifts
 under way. While there is one, the call stays in the store, even if the page never saw its `Accepted`. If there is none, the page says that no receipt can be found, and listens for an accepted call's verdict for two more minutes.
 

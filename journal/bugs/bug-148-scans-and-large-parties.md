@@ -9,7 +9,7 @@ trapped that scanned 2,500 values of 1 KB. A buy of 4,090 free seats ended as `U
 **Fix.** Any other freed block now goes on a list, which is sorted, merged and used only once memory cannot grow (`sdk/cell/src/heap.rs`). Until then blocks are cut from the top as before, so a message that fitted never
 pays for a search. An allocation fails only if no free range is long enough. The allocator itself is safe code over addresses, and the `unsafe` that is left loads, stores and copies.
 
-A hold counts its caller's seats for less gas. The reader of traces refuses what a message may not have the room or the gas for ([the bounds](../../docs/onsale.md#bounds)), and a wallet refuses as `Invalid`, before it
+A hold counts its caller's seats for less gas. The reader of traces refuses what a message may not have the room or the gas for ([the bounds](../../gatehouse/onsale/README.md#bounds)), and a wallet refuses as `Invalid`, before it
 takes any money, a buy that the section could not answer.
 
 **Tests.** These were seen to fail without the fix: `a_scan_may_pass_more_than_memory_holds`, `what_a_loop_frees_can_be_used_again_in_one_piece`, `the_fullest_section_serves_a_party`,

@@ -4,7 +4,7 @@
 
 **Cause.** A call took up the earlier calls that nobody was sending only once, when it was made. One that was given up later was sent by nobody, and still held its nonce.
 
-**Fix** (rule N3 of [the client policy](../../docs/client-policy.md#nonces)). When the last wait for a call ends, a later call that needs it takes it over. And at each round, a call takes up the earlier ones in the store that nobody here is sending: those that
+**Fix** (rule N3 of [the client policy](../../docs/design/client-policy.md#nonces)). When the last wait for a call ends, a later call that needs it takes it over. And at each round, a call takes up the earlier ones in the store that nobody here is sending: those that
 ended on a lasting rejection, or that another tab left. The Rust client already did so at each wake, and the driver's buyers never give a call up.
 
 **Tests.** The two named "a call is not stuck behind an earlier one that is given up because ...", both seen to fail without the fix.

@@ -4,7 +4,7 @@
 
 **Cause.** Each call parsed and hashed every call in flight, twice, and all were signed in one chain of microtasks. The first one's wait was over before a socket could open, and by [bug 150](bug-150-stuck-behind-a-call.md) nobody sent it again.
 
-**Fix** (rule N4 of [the client policy](../../docs/client-policy.md#nonces)). Storing and sending a call also take work for each earlier one, so their number is bounded: at most 128 calls to a cell are being sent that have not started, and the rest wait unsigned.
+**Fix** (rule N4 of [the client policy](../../docs/design/client-policy.md#nonces)). Storing and sending a call also take work for each earlier one, so their number is bounded: at most 128 calls to a cell are being sent that have not started, and the rest wait unsigned.
 A stored call is parsed only once. The Rust client keeps its calls in memory, and the driver's buyers make only a few.
 
 **Test.** "a burst of calls is signed only as fast as verdicts come, and all of it is answered", seen to fail without the fix. It counts calls, and not time.

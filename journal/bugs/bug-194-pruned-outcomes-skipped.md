@@ -4,7 +4,7 @@
 
 **Cause.** A proof shows a pruned height just as it shows one that had no outcomes.
 
-**Fix.** A subnet's certified state already said how far it has pruned. That field is now public ([api.md](../../docs/api.md), key `05 00`), and no byte of the state has changed. The log reads it after its first page, and after any page
+**Fix.** A subnet's certified state already said how far it has pruned. That field is now public ([api.md](../../docs/reference/api.md), key `05 00`), and no byte of the state has changed. The log reads it after its first page, and after any page
 that is 45 s or more of block time beyond what it has read. If an unread height is below it, `next` fails with `OutcomesPruned` and the log stays where it is. Time alone never makes it fail, so a long gap on an idle subnet is no error.
 `next_with_gap` goes on, and returns the gap. The driver uses that and warns, since stopping would lose the later outcomes too.
 

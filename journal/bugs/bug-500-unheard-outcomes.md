@@ -23,6 +23,6 @@ A first version reported P7, because the checker took the mark of an unheard out
 
 The two original records are gone, so that they had this cause is an inference from their symptoms. `hostile` uses pools, and our pooled sale did not show it.
 
-**What a real client sees.** It stops after 30 s and reports the call as unknown, which is true, and only the cell's state can then tell ([`end.nonce-used`](../../docs/client-policy.md#what-a-call-ends-with)).
+**What a real client sees.** It stops after 30 s and reports the call as unknown, which is true, and only the cell's state can then tell ([`end.nonce-used`](../../docs/design/client-policy.md#what-a-call-ends-with)).
 
 **Test.** `calls_that_ran_unheard_are_unanswered_but_break_no_promise_and_hide_no_loss` sends a sale through a proxy that drops every answer.

@@ -9,7 +9,7 @@ asked, so a liar could win each new try.
 **Fix.** A limit on the whole read cannot tell a liar from a slow link, but a second source can. A rival read runs beside a long one, at each source in
 turn. It is kept if it is over twice as fast, and otherwise dropped. A read that is under way is never given up for a rival, so a slow link still
 gets to the end. The Rust client tries a rival each second, drops answers that it did not ask for, and holds the whole read to its timeout. The TypeScript
-client follows [H6](../../docs/client-policy.md#hedging), and without a signal stops after two minutes. The driver's buyers had the bug too, for charts of
+client follows [H6](../../docs/design/client-policy.md#hedging), and without a signal stops after two minutes. The driver's buyers had the bug too, for charts of
 several pages. They start again elsewhere after 4 s.
 
 A cursor is not covered: its caller turns the pages, and decides when to start again.

@@ -14,7 +14,7 @@ clients: "a call gets past a gateway that says that every nonce is early" and
 
 **Cost.** Under true overload a gateway sends a call that is turned away to five replicas of 13, where it sent it to two, and its sender hears three round
 trips later. An honest replica gets a strike for a call that really was early; its next answer halves that.
-[`drill overload`](../../docs/drills.md#overload) was run three times before all of the fixes and three times after. Its rate R fell by a third, and 2.3 times R now leaves a backlog that outlasts the run.
+[`drill overload`](../../testing/drills/README.md#overload) was run three times before all of the fixes and three times after. Its rate R fell by a third, and 2.3 times R now leaves a backlog that outlasts the run.
 How much of that is this fix's has not been separated.
 
 **Independent attack.** By reading, and by running its tests on a busy machine. Nothing was found beyond what this page admits.

@@ -18,7 +18,7 @@ the test passed without the fix.
 
 ## The TypeScript client and the driver's buyers
 
-**Cause.** A page cannot set those options. These clients hedged an overdue request to a new connection only as often as rule C4 of [the client policy](../../docs/client-policy.md) allows, which is every 30 s once a cut has
+**Cause.** A page cannot set those options. These clients hedged an overdue request to a new connection only as often as rule C4 of [the client policy](../../docs/design/client-policy.md) allows, which is every 30 s once a cut has
 lasted, and every other dial went to a replica. With three gateways, all of which had a dead connection, they dialled none of them again. After a cut of 60 s, 16 TypeScript clients read again after 0 to 27 s. One that could not reach
 the replicas took 117 s in all.
 

@@ -3,7 +3,7 @@
 **How it showed.** Two gateways of three lied in one way after another, a new pair every 12 s, while nodes failed. One TypeScript call of about 300 had no verdict in 30 s and ended as
 unknown, which is safe. Others took up to 21 s. Bad gateways should not be able to do that while a good one is listed.
 
-**Cause.** Each of two rules of [the client policy](../../docs/client-policy.md) could do it, to the driver's buyers too. Both are there to let gateways recover from [a storm](../storms.md).
+**Cause.** Each of two rules of [the client policy](../../docs/design/client-policy.md) could do it, to the driver's buyers too. Both are there to let gateways recover from [a storm](../storms.md).
 
 - *C4, when the bad gateways change.* Getting past two liars takes the three free dials, and H5 keeps no connection that lost. If the good gateway then turned bad, the fourth dial waited up to 12 s and the
   fifth up to 24 s. A call dialled only at its rounds, which are up to 12 s apart (H2), so it could spend all of its 30 s without a dial.

@@ -1,4 +1,4 @@
-//! `tess bridge`: a tenant's own server between its cells and ordinary programs. `docs/bridge.md` is its manual.
+//! `tess bridge`: a tenant's own server between its cells and ordinary programs. `docs/build/bridge.md` is its manual.
 //!
 //! It holds a key and verifies every proof. Its state is on one thread, and HTTP, the connection pool and the store have one each.
 //! Its log lines name their targets, since operators' filters go by `tess::bridge`.

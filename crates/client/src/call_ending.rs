@@ -1,4 +1,4 @@
-//! Rule `end.one-way` of `docs/client-policy.md`: how a call that was given to a pool ends, whatever goes wrong on its way.
+//! Rule `end.one-way` of `docs/design/client-policy.md`: how a call that was given to a pool ends, whatever goes wrong on its way.
 
 use std::time::Duration;
 

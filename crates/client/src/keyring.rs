@@ -1,4 +1,4 @@
-//! Sealed fields: a key for each person, in a folder that only the tenant has. `docs/login.md` has the formats.
+//! Sealed fields: a key for each person, in a folder that only the tenant has. `docs/build/login.md` has the formats.
 //!
 //! A key is in one of four states. It is *present*; *erased*, which leaves a marker; *damaged*, which is an error; or *missing*, as
 //! from a folder that has not been copied yet. Only the second is for good.

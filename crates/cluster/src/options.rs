@@ -51,7 +51,7 @@ pub struct Options {
     /// Whether [`crate::Fault::Kill`] begins with SIGTERM, as an operator's restart does.
     /// That tests an orderly stop. It is off because a crash is the harder case, so turn it on only to rehearse a
     /// rolling restart. There is no gain in speed to measure, and no journal entry covers it; see `ceremony` in
-    /// docs/drills.md.
+    /// testing/drills/README.md.
     pub kills_politely: bool,
     /// Starts only this host's nodes. Faults on the others are left to their own launchers.
     pub only_host: Option<String>,

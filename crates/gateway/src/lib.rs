@@ -7,7 +7,7 @@
 //!
 //! It stores nothing and is not trusted: it passes on proofs, which its clients verify. Most of its work is on the clients'
 //! sockets, which are shared out between threads, or between worker processes if files are short. The limits, the cache, the feeds and the pool exist once, on the main
-//! thread, though a large gateway gives the pool a thread of its own. `docs/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
+//! thread, though a large gateway gives the pool a thread of its own. `docs/operate/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
 
 mod budget;
 mod cache;

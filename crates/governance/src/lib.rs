@@ -1,5 +1,5 @@
 //! Orders, which k of n governors, or k of a tenant's n owners, sign on their own machines: drafting, signing and submitting them.
-//! `docs/governance.md` is the manual.
+//! `docs/operate/governance.md` is the manual.
 //!
 //! A subnet that is down holds up no other. So a task that spans subnets reports each one's result to a callback as it comes, and
 //! returns the errors of all.

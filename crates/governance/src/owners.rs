@@ -114,7 +114,7 @@ pub async fn check_number(
     }
 }
 
-pub const ADVICE: &str = "See \"When owners differ\" in docs/governance.md";
+pub const ADVICE: &str = "See \"When owners differ\" in docs/operate/governance.md";
 
 /// For each subnet, its tenants that have other owners on some other subnet.
 pub fn differences(

@@ -41,7 +41,7 @@ pub(crate) fn finish(data: &Path, folder: &DataFolder) -> Result<()> {
     for aside in list(data) {
         tracing::error!(
             "{} was set aside, since nothing showed that the peers' chain has its blocks. It may be the last copy of saved calls. \
-             See FolderSetAside in docs/alerts.md",
+             See FolderSetAside in docs/operate/alerts.md",
             aside.display()
         );
     }

@@ -1,4 +1,4 @@
-//! How a subnet changes its members, its shares or its protocol version. docs/protocol.md has the rules, under "Epochs".
+//! How a subnet changes its members, its shares or its protocol version. docs/design/protocol.md has the rules, under "Epochs".
 //!
 //! The governors' order leaves a [`PendingChange`] in the subnet's state. An [`Activation`] turns that into the next
 //! [`EpochConfig`]. The subnet then ends its epoch at a *last block*, whose certificate makes an [`EpochChange`].

@@ -9,7 +9,7 @@
 //! # Ok(()) }
 //! ```
 //!
-//! It is apart from `tess-client` because it brings the replicas' compiler. `docs/queries.md` is the guide.
+//! It is apart from `tess-client` because it brings the replicas' compiler. `docs/build/queries.md` is the guide.
 
 mod snapshot;
 mod walk;

@@ -63,7 +63,7 @@ impl KeyTask {
             Self::EraseBefore(subnet) => {
                 let error = store.erase_shares_before(&subnet).err()?;
                 tracing::error!(
-                    "old shares are still on the disk: {error}. See OldSharesKept in docs/alerts.md"
+                    "old shares are still on the disk: {error}. See OldSharesKept in docs/operate/alerts.md"
                 );
                 Some(JobResult::SharesNotErased)
             }

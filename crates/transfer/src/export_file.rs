@@ -1,4 +1,4 @@
-//! The file that `tess export` writes and `tess import` reads. `docs/export.md` has its format.
+//! The file that `tess export` writes and `tess import` reads. `docs/build/export.md` has its format.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -1,5 +1,5 @@
 //! Moves a tenant between networks: an export writes all its cells to a file, and an import loads that into a new tenant.
-//! `docs/export.md` is the manual.
+//! `docs/build/export.md` is the manual.
 
 mod cut;
 mod export;

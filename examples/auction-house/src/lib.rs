@@ -1,4 +1,4 @@
-//! An auction house: members, a cell for each lot, and an invoice for each sale. `docs/auction-house.md` builds it from start to finish.
+//! An auction house: members, a cell for each lot, and an invoice for each sale. `examples/auction-house/README.md` builds it from start to finish.
 
 #![no_std]
 

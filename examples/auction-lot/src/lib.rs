@@ -1,4 +1,4 @@
-//! One lot of the auction house, with all its bids. Only the house calls it. `docs/auction-house.md` builds the whole app.
+//! One lot of the auction house, with all its bids. Only the house calls it. `examples/auction-house/README.md` builds the whole app.
 
 #![no_std]
 use tess_cell::prelude::*;

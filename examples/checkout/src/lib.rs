@@ -1,4 +1,4 @@
-//! Orders that are paid at an outside provider. `docs/bridge.md` runs it with `tess bridge` and curl.
+//! Orders that are paid at an outside provider. `docs/build/bridge.md` runs it with `tess bridge` and curl.
 
 #![no_std]
 use tess_cell::prelude::*;

@@ -1,4 +1,4 @@
-//! A mailing list whose addresses no node can read. `docs/login.md` runs it.
+//! A mailing list whose addresses no node can read. `docs/build/login.md` runs it.
 
 #![no_std]
 use tess_cell::prelude::*;

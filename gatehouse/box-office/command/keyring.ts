@@ -1,4 +1,4 @@
-// Tells a sealing key that is missing from one that was erased, by the rules of `docs/login.md`. A read shows both alike.
+// Tells a sealing key that is missing from one that was erased, by the rules of `docs/build/login.md`. A read shows both alike.
 
 import { existsSync } from "node:fs";
 import { join } from "node:path";

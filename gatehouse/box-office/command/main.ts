@@ -1,4 +1,4 @@
-// The organiser's command. `docs/gatehouse.md` is its guide.
+// The organiser's command. `gatehouse/box-office/README.md` is its guide.
 
 import { fstatSync, writeFileSync } from "node:fs";
 import { Command, Option } from "commander";

@@ -1,4 +1,4 @@
-// The provider of payments, as `docs/gatehouse.md` describes it. The bridge posts its charges.
+// The provider of payments, as `gatehouse/box-office/README.md` describes it. The bridge posts its charges.
 
 import { Agent, request } from "undici";
 import { z } from "zod";

@@ -16,7 +16,7 @@ pub struct Violation {
     pub evidence: String,
 }
 
-/// Numbered as in `docs/promises.md`.
+/// Numbered as in `docs/reference/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     Saved = 1,

@@ -1,4 +1,4 @@
-//! Checks the record of an on-sale against the promises in `docs/promises.md`.
+//! Checks the record of an on-sale against the promises in `docs/reference/promises.md`.
 //!
 //! It was written from the documents alone, and shares no code with the system, the cells or the driver.
 //! What it cannot explain it reports: nothing is passed over for being odd.

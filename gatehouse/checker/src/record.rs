@@ -1,4 +1,4 @@
-//! The types of `docs/record.md`, which explains every field.
+//! The types of `gatehouse/checker/README.md`, which explains every field.
 
 use std::fmt;
 

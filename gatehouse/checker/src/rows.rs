@@ -1,4 +1,4 @@
-//! A model of one cell's live rows, as `docs/record.md` specifies them.
+//! A model of one cell's live rows, as `gatehouse/checker/README.md` specifies them.
 
 use std::collections::{BTreeSet, HashMap};
 

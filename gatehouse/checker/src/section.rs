@@ -134,7 +134,7 @@ impl Model for Section<'_> {
     }
 }
 
-/// One seat's part of the digest in `docs/record.md`.
+/// One seat's part of the digest in `gatehouse/checker/README.md`.
 fn term(seat: Seat, taken: Taken) -> u64 {
     let who = match taken {
         Taken::Sold { user } => mix(user.into()),

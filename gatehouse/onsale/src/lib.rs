@@ -1,4 +1,4 @@
-//! The on-sale driver. `docs/onsale.md` says what it is for.
+//! The on-sale driver. `gatehouse/onsale/README.md` says what it is for.
 //!
 //! A [`Trace`](trace::Trace), drawn from the [`Standard`] on-sale or read from a file, is prepared as a [`Script`].
 //! A [`Stage`] starts the nodes and lays out the [`Shop`]. A [`Sale`](sale::Sale) plays the script and writes the

@@ -16,7 +16,7 @@ pub struct Declaration {
 #[repr(C, align(8192))]
 pub struct Alias(pub &'static Declaration);
 
-/// One name in a declaration. `docs/cell-reference.md` lists the marks, but for `~`, whose words only `tess-build` reads.
+/// One name in a declaration. `docs/build/cell-reference.md` lists the marks, but for `~`, whose words only `tess-build` reads.
 pub struct Word {
     pub(crate) position: &'static str,
     pub(crate) mark: &'static str,

@@ -1,4 +1,4 @@
-//! What a tenant imports to write a cell. `docs/cells.md` is the guide.
+//! What a tenant imports to write a cell. `docs/build/cells.md` is the guide.
 //!
 //! A cell is a set of handlers and an ordered key-value store. A handler is atomic, and memory is reset
 //! after each, so all that a cell remembers is in its store. There is no await: the answer to a call goes

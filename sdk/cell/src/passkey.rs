@@ -1,4 +1,4 @@
-//! Logins with passkeys (WebAuthn), checked in the cell. `docs/login.md` is the guide.
+//! Logins with passkeys (WebAuthn), checked in the cell. `docs/build/login.md` is the guide.
 //!
 //! A passkey signs no call. It approves a *session key*, an ordinary client's key, which the cell then takes for the account's holder.
 

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Describe, Type};
 
 /// A `T` that was encrypted under one person's key before it was sent. A cell can store it and pass it on, but only the tenant's
-/// own machines can open it, and only until they destroy that key. `docs/login.md` is the guide.
+/// own machines can open it, and only until they destroy that key. `docs/build/login.md` is the guide.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sealed<T> {
     bytes: Vec<u8>,

@@ -1,4 +1,4 @@
-// Rule `sources.added-subnets` of docs/client-policy.md: learning the subnets that the governors have added since the
+// Rule `sources.added-subnets` of docs/design/client-policy.md: learning the subnets that the governors have added since the
 // network file was made.
 
 import { Reader } from "./borsh.ts";

@@ -1,4 +1,4 @@
-// Rule `calls.one-record` of docs/client-policy.md: all that a client knows of each signed call that has not ended.
+// Rule `calls.one-record` of docs/design/client-policy.md: all that a client knows of each signed call that has not ended.
 
 import { fromHex, toHex } from "./bytes.ts";
 import { copyOfCall, parseCall, type Call } from "./call.ts";

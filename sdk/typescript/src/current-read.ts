@@ -1,4 +1,4 @@
-// Rule `reads.never-overtaken` of docs/client-policy.md: a long read is never given below a height that its user has seen.
+// Rule `reads.never-overtaken` of docs/design/client-policy.md: a long read is never given below a height that its user has seen.
 
 import { Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";

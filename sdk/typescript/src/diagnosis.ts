@@ -1,4 +1,4 @@
-// A tenant's usage, and the steps of a call (docs/diagnosis.md).
+// A tenant's usage, and the steps of a call (docs/operate/diagnosis.md).
 
 import { hasSubnet, readRows } from "./added-subnets.ts";
 import { Reader } from "./borsh.ts";

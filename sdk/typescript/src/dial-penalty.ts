@@ -1,4 +1,4 @@
-// Rule `dials.firefox` of docs/client-policy.md. Firefox delays a WebSocket to an address at which the last ones failed. The
+// Rule `dials.firefox` of docs/design/client-policy.md. Firefox delays a WebSocket to an address at which the last ones failed. The
 // delay starts under 0.4 s and grows by half with each failure, up to 60 s, so after an outage it would outlast the outage.
 // Plain requests have none.
 

@@ -1,4 +1,4 @@
-// Rule `dials.budget` of docs/client-policy.md: how often a client may try to open a connection.
+// Rule `dials.budget` of docs/design/client-policy.md: how often a client may try to open a connection.
 
 const EARNED_BACK_MS = 30_000;
 /** The longest gap leaves time for an answer within 5 s of a partition's end. */

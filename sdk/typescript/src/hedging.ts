@@ -1,5 +1,5 @@
 // Getting one good answer from sources that may be dead, silent or lying.
-// The rules are those of docs/client-policy.md.
+// The rules are those of docs/design/client-policy.md.
 
 import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";

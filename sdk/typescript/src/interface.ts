@@ -1,4 +1,4 @@
-// The description that a cell's module carries (docs/cell-reference.md), and the encodings that it implies.
+// The description that a cell's module carries (docs/build/cell-reference.md), and the encodings that it implies.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { Reader, sized, utf8 } from "./borsh.ts";

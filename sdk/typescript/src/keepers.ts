@@ -1,4 +1,4 @@
-// Rule `paging.keeper` of docs/client-policy.md.
+// Rule `paging.keeper` of docs/design/client-policy.md.
 
 import { areOfOtherChains, type Stamp } from "./proof.ts";
 import type { Source } from "./sources.ts";

@@ -1,4 +1,4 @@
-// How long a source may be silent, and how large a page may be. The rules are those of docs/client-policy.md.
+// How long a source may be silent, and how large a page may be. The rules are those of docs/design/client-policy.md.
 
 /** Rule `limits.overdue`. These suit a round trip of 30 ms. */
 const SILENCE_MS = { connect: 200, read: 160, page: 1000, call: 350, accepted: 1000, update: 2500 };

@@ -1,4 +1,4 @@
-// One connection, the requests that wait on it, and what the client has learned there. The rules are those of docs/client-policy.md.
+// One connection, the requests that wait on it, and what the client has learned there. The rules are those of docs/design/client-policy.md.
 
 import { toHex } from "./bytes.ts";
 import type { Connection } from "./connection.ts";

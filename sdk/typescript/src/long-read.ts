@@ -1,4 +1,4 @@
-// A read of several pages, which only the source of its first page can finish. Rule `paging.rival` of docs/client-policy.md.
+// A read of several pages, which only the source of its first page can finish. Rule `paging.rival` of docs/design/client-policy.md.
 
 import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";

@@ -1,4 +1,4 @@
-// Rule `nonce.lost` of docs/client-policy.md: calling a cell again after a restore has made it forget nonces.
+// Rule `nonce.lost` of docs/design/client-policy.md: calling a cell again after a restore has made it forget nonces.
 
 import { onAbort } from "./aborts.ts";
 import { Reader } from "./borsh.ts";

@@ -1,4 +1,4 @@
-// Rule `sources.members` of docs/client-policy.md: following a subnet's members as the governors replace them.
+// Rule `sources.members` of docs/design/client-policy.md: following a subnet's members as the governors replace them.
 
 import { Reader } from "./borsh.ts";
 import { toHex } from "./bytes.ts";

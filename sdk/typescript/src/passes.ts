@@ -1,4 +1,4 @@
-// Issuing passes (docs/api.md), for a tenant's own server.
+// Issuing passes (docs/reference/api.md), for a tenant's own server.
 
 import { fromHex, join, littleEndian } from "./bytes.ts";
 import type { Tenancy } from "./passkeys.ts";

@@ -1,4 +1,4 @@
-// The browser's half of a login with passkeys (docs/login.md). `tess_cell::passkey` is the cell's.
+// The browser's half of a login with passkeys (docs/build/login.md). `tess_cell::passkey` is the cell's.
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";

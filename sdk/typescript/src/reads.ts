@@ -1,4 +1,4 @@
-// Reads and subscriptions: which proofs are accepted. The rules are those of docs/client-policy.md.
+// Reads and subscriptions: which proofs are accepted. The rules are those of docs/design/client-policy.md.
 
 import { CursorExpired, Invalid, Unanswered } from "./errors.ts";
 import type { Freshness } from "./freshness.ts";

@@ -1,4 +1,4 @@
-// Rule `reads.relayed` of docs/client-policy.md. A proof needs no trust in whoever carries it, so a web server or a cache can give
+// Rule `reads.relayed` of docs/design/client-policy.md. A proof needs no trust in whoever carries it, so a web server or a cache can give
 // one proof to any number of users, who then need no connection to the network.
 
 import { Reader, sized } from "./borsh.ts";

@@ -1,4 +1,4 @@
-// Rule `paging.carry-on` of docs/client-policy.md: whether a later state is of the same chain as an earlier one, whatever the clocks said.
+// Rule `paging.carry-on` of docs/design/client-policy.md: whether a later state is of the same chain as an earlier one, whatever the clocks said.
 
 import { Reader } from "./borsh.ts";
 import { equal, join } from "./bytes.ts";

@@ -1,4 +1,4 @@
-// Encrypts a field for one person (docs/login.md). It is an entry point of its own, so that other pages load none of it.
+// Encrypts a field for one person (docs/build/login.md). It is an entry point of its own, so that other pages load none of it.
 
 import { Aes128Gcm, CipherSuite, DhkemP256HkdfSha256, HkdfSha256 } from "@hpke/core";
 import { sized } from "./borsh.ts";

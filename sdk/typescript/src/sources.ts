@@ -1,4 +1,4 @@
-// The order in which a client tries gateways and replicas. The rules are those of docs/client-policy.md.
+// The order in which a client tries gateways and replicas. The rules are those of docs/design/client-policy.md.
 
 import type { Tier } from "./dials.ts";
 import { Members, type ReadEpoch } from "./members.ts";

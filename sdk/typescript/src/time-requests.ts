@@ -1,4 +1,4 @@
-// Rules `fresh.asked` and `fresh.ask-again` of docs/client-policy.md: asking a subnet for a certificate that cannot be older than the request.
+// Rules `fresh.asked` and `fresh.ask-again` of docs/design/client-policy.md: asking a subnet for a certificate that cannot be older than the request.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { equal, join } from "./bytes.ts";

@@ -1,4 +1,4 @@
-// A client's connections: when it dials, whom, and what it closes. The rules are those of docs/client-policy.md.
+// A client's connections: when it dials, whom, and what it closes. The rules are those of docs/design/client-policy.md.
 
 import { Connection, type ConnectionEvents } from "./connection.ts";
 import { DialBudget, type Tier } from "./dials.ts";

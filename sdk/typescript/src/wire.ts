@@ -1,4 +1,4 @@
-// The requests, responses and outcomes of docs/api.md.
+// The requests, responses and outcomes of docs/reference/api.md.
 
 import { Reader, sized } from "./borsh.ts";
 import { join, littleEndian, toHex } from "./bytes.ts";

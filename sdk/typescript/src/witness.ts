@@ -1,4 +1,4 @@
-// The verifier of docs/proofs.md.
+// The verifier of docs/reference/proofs.md.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { Reader } from "./borsh.ts";

@@ -9,7 +9,7 @@ import { blocksOf, followGuide } from "./guide.ts";
 import { move, tessIn } from "./move.ts";
 import { ROOT } from "./places.ts";
 
-const GUIDE = "docs/auction-house.md";
+const GUIDE = "examples/auction-house/README.md";
 const example = (file: string) => readFileSync(join(ROOT, "examples/auction-house", file), "utf8");
 
 test("the guide's excerpts are in the example", () => {

@@ -1,4 +1,4 @@
-//! Drills: long scenarios on real processes. `docs/drills.md` says what each proves, and what it has measured.
+//! Drills: long scenarios on real processes. `testing/drills/README.md` says what each proves, and what it has measured.
 //!
 //! A drill is a module with one function, `fn run(&Drill) -> Result<Figures>`, and a variant of [`Name`]. The
 //! [`Drill`] gives it the standard load, nodes and the checker. It returns [`Figures`], each with its limit.

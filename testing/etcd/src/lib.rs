@@ -1,4 +1,4 @@
-//! One subnet against etcd. `docs/benchmarks.md` says what is held equal, and what is not.
+//! One subnet against etcd. `docs/reference/benchmarks.md` says what is held equal, and what is not.
 //!
 //! A *step* offers a [`Load`] to a new cluster and yields a [`Step`]. A [`Search`] picks the rates.
 

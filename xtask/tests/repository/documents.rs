@@ -5,9 +5,25 @@ use std::path::{Path, PathBuf};
 
 use crate::root;
 
+/// The folders that hold the manual's pages.
+const FOLDERS: [&str; 13] = [
+    "",
+    "docs",
+    "docs/build",
+    "docs/design",
+    "docs/operate",
+    "docs/reference",
+    "examples/auction-house",
+    "gatehouse",
+    "gatehouse/box-office",
+    "gatehouse/checker",
+    "gatehouse/onsale",
+    "testing",
+    "testing/drills",
+];
+
 fn pages() -> impl Iterator<Item = PathBuf> {
-    let entries =
-        ["", "docs", "testing"].into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
+    let entries = FOLDERS.into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
     entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("md".as_ref()))
 }
 

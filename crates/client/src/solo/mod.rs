@@ -1,7 +1,7 @@
 //! The policy of a client that has its connections to itself, as a state machine: where each request goes, and when it goes
 //! somewhere else. [`crate::dispatch`] is the policy of a pool, which learns from many users' requests.
 //!
-//! The rules are those of `docs/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
+//! The rules are those of `docs/design/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
 //! and a trusted time, subscribes to nothing, never sleeps, takes no stale answer and never stops waiting, so
 //! `sources.small`, `fresh.asked`, `fresh.ask-again`, `fresh.sleep`, `nonce.read`, `end.rejected` and `end.nonce-used`
 //! do not arise. Its owner supplies the sockets and the clock.

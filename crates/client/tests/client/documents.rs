@@ -6,7 +6,7 @@ use tess_protocol::*;
 
 /// The blocks of hex under the last heading of the API's document.
 fn example() -> [Vec<u8>; 4] {
-    let (_, example) = include_str!("../../../../docs/api.md").split_once("## An example").unwrap();
+    let (_, example) = include_str!("../../../../docs/reference/api.md").split_once("## An example").unwrap();
     let blocks = example.split("\n\n").filter(|block| block.starts_with("    "));
     let bytes = blocks.map(|block| hex::decode(block.split_whitespace().collect::<String>()).unwrap());
     bytes.collect::<Vec<_>>().try_into().unwrap()

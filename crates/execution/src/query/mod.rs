@@ -1,4 +1,4 @@
-//! Runs a cell's `#[query]` outside any replica, over some rows of one height. `docs/queries.md` has the rules.
+//! Runs a cell's `#[query]` outside any replica, over some rows of one height. `docs/build/queries.md` has the rules.
 //!
 //! A run that needs a row which is not at hand goes on with a guess, so that it finds as many such rows as it can. Its
 //! ending is then thrown away. Whoever can fetch those rows does so, and runs it again.

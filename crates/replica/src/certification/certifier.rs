@@ -616,7 +616,7 @@ impl Certifier {
             tracing::error!(
                 %height, ours = %ours.root, agreeing, %theirs, rivals,
                 "the replicas disagree about the state, and no quorum agrees; nothing more is certified or answered. \
-                 The certified state is kept. Wipe nothing: see RootDisputed in docs/alerts.md"
+                 The certified state is kept. Wipe nothing: see RootDisputed in docs/operate/alerts.md"
             );
         }
         // Except at a stop, peers that leave their root unsigned doubt it themselves, and may need this replica's state.

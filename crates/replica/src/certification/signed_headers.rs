@@ -96,7 +96,7 @@ impl SignedHeaders {
                 tracing::error!(
                     height = %ours.height, ours = %ours.root, earlier = %earlier.root, %last_signed,
                     "executing a block again has given another result than before; signing nothing unless the earlier one turns out \
-                     never to have been certified. Wipe nothing: see ReplayContradicted in docs/alerts.md"
+                     never to have been certified. Wipe nothing: see ReplayContradicted in docs/operate/alerts.md"
                 );
             }
             self.contradicted.entry(ours.height).or_default();

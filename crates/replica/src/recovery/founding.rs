@@ -56,7 +56,7 @@ impl Joining {
         match self {
             Self::Empty => tracing::warn!(
                 "the data folder was empty, and this node is not founding its network, so it waits for over f peers that hold the \
-                 chain. If none does, see NodeWaitingToJoin in docs/alerts.md"
+                 chain. If none does, see NodeWaitingToJoin in docs/operate/alerts.md"
             ),
             Self::Founding => tracing::info!(
                 "this node begins its subnet's chain once a governor has run `tess begin`, every member has answered, and none has a \
@@ -64,7 +64,7 @@ impl Joining {
             ),
             Self::Restored => tracing::warn!(
                 "the data folder was restored from a backup, and a peer may hold later calls. So this node waits until it has \
-                 caught up with every member, or with over f that were not restored. See \"Backups\" in docs/operations.md"
+                 caught up with every member, or with over f that were not restored. See \"Backups\" in docs/operate/operations.md"
             ),
         }
     }

@@ -1,5 +1,5 @@
 //! How a replica learns that a subnet has changed its epoch, and how it enters the next epoch of its own. The rules are in
-//! docs/protocol.md, under "Epochs".
+//! docs/design/protocol.md, under "Epochs".
 
 use std::collections::BTreeMap;
 use std::io;
@@ -359,6 +359,6 @@ impl Replica {
 pub(super) fn log_no_seat(epoch: Epoch) {
     tracing::warn!(
         %epoch,
-        "this node has no seat in its subnet's epoch, or no shares for it, and serves nobody. See NodeHasNoSeat in docs/alerts.md"
+        "this node has no seat in its subnet's epoch, or no shares for it, and serves nobody. See NodeHasNoSeat in docs/operate/alerts.md"
     );
 }

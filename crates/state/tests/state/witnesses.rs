@@ -181,7 +181,7 @@ fn endless_branches_are_refused() {
     assert!(Witness::parse(&[1, 0, 0].repeat(100_000)).is_err());
 }
 
-/// The example in docs/proofs.md. If this changes, so does every root and every client.
+/// The example in docs/reference/proofs.md. If this changes, so does every root and every client.
 #[test]
 fn the_format_is_the_documented_one() {
     let mut state = Keeper::in_memory();
@@ -192,7 +192,7 @@ fn the_format_is_the_documented_one() {
     let root = state.commit(1).unwrap();
     let bytes = state.at(1).witness(&[(b"a", b"b"), (b"c", b"d")], usize::MAX).unwrap();
 
-    let document: String = include_str!("../../../../docs/proofs.md").split_whitespace().collect();
+    let document: String = include_str!("../../../../docs/reference/proofs.md").split_whitespace().collect();
     for expected in [empty.to_string(), root.to_string(), hex::encode(bytes)] {
         assert!(document.contains(&expected), "{expected} is not in the document");
     }

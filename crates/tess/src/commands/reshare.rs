@@ -99,7 +99,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         &(serde_json::to_string_pretty(&result)? + "\n"),
     )?;
     if let Err(error) = folder.take_over_founding_shares(&order.present) {
-        output.remark(format!("warning: {error:#}. After the handover, see OldSharesKept in docs/alerts.md"));
+        output.remark(format!(
+            "warning: {error:#}. After the handover, see OldSharesKept in docs/operate/alerts.md"
+        ));
     }
     output.result(
         json!({ "node": me.to_string(), "epoch": epoch, "file": file, "fingerprint": result.fingerprint() }),

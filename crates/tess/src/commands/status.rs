@@ -321,7 +321,7 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if let Some(nodes) = nodes_by_value(reports, "tess_joining").get(&1) {
         write!(
             text,
-            "\n  waiting on an empty data folder: {}; see NodeWaitingToJoin in docs/alerts.md",
+            "\n  waiting on an empty data folder: {}; see NodeWaitingToJoin in docs/operate/alerts.md",
             nodes.join(", ")
         )?;
     }
@@ -332,12 +332,16 @@ fn table(id: SubnetId, subnet: &Subnet, serving: usize, reports: &[Report]) -> R
     if let Some(nodes) = nodes_by_value(reports, "tess_replay_contradicted").get(&1) {
         write!(
             text,
-            "\n  {} compute other results than they signed; see ReplayContradicted in docs/alerts.md",
+            "\n  {} compute other results than they signed; see ReplayContradicted in docs/operate/alerts.md",
             nodes.len()
         )?;
     }
     if let Some(nodes) = nodes_by_value(reports, "tess_root_disputed").get(&1) {
-        write!(text, "\n  {} dispute the state's root; see RootDisputed in docs/alerts.md", nodes.len())?;
+        write!(
+            text,
+            "\n  {} dispute the state's root; see RootDisputed in docs/operate/alerts.md",
+            nodes.len()
+        )?;
     }
     write!(text, "\n  node   phase    notarized  finalized  certified  root      epoch  protocol  run by")?;
     for (node, status) in reports {

@@ -1,4 +1,4 @@
-//! "Adding a subnet" in docs/operations.md.
+//! "Adding a subnet" in docs/operate/operations.md.
 
 use std::fs;
 

@@ -149,7 +149,7 @@ async fn a_user_who_has_not_heard_of_an_added_subnet_does_not_leave_it_out() {
     assert!(site.pool().manager(&reader, SubnetId(0), TenantId(1)).family("lot").await.unwrap().is_some());
 }
 
-/// "When owners differ" in docs/governance.md.
+/// "When owners differ" in docs/operate/governance.md.
 #[tokio::test]
 async fn owners_that_differ_are_reported_spread_no_further_and_can_be_mended() {
     let site = Site::new(small(3)).await;

@@ -1,4 +1,4 @@
-//! A gateway behind real nginx and HAProxy, set up as `docs/gateways.md` says.
+//! A gateway behind real nginx and HAProxy, set up as `docs/operate/gateways.md` says.
 
 use std::net::TcpStream;
 use std::process::Command;

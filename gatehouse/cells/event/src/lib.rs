@@ -1,4 +1,4 @@
-//! One event, from its queue to its last refund. `docs/gatehouse.md` is the organiser's guide.
+//! One event, from its queue to its last refund. `gatehouse/box-office/README.md` is the organiser's guide.
 //!
 //! The whole event is one cell, so a seat, its buyer's limit and its charge change in one atomic handler. The queue sets the rate of
 //! orders, which keeps it below what one cell can run.

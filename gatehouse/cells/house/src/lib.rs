@@ -1,4 +1,4 @@
-//! The house rules: what Gatehouse's sections and wallets agree on. `docs/onsale.md` says what they do.
+//! The house rules: what Gatehouse's sections and wallets agree on. `gatehouse/onsale/README.md` says what they do.
 
 #![no_std]
 

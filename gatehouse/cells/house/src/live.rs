@@ -1,4 +1,4 @@
-//! Live state: a cell's ballast as small rows, one of which each client's call checks and rewrites. `docs/record.md`
+//! Live state: a cell's ballast as small rows, one of which each client's call checks and rewrites. `gatehouse/checker/README.md`
 //! specifies the rows, because the checker works out what each must hold.
 
 use tess_cell::prelude::*;

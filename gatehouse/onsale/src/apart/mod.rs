@@ -1,4 +1,4 @@
-//! An on-sale on separate machines. `docs/benchmarks.md` has the commands.
+//! An on-sale on separate machines. `docs/reference/benchmarks.md` has the commands.
 //!
 //! One machine writes a [`Plan`], and every other gets a copy. Given that, each knows its part: a *host* runs nodes, a *gateway host* runs gateways, and
 //! a *driver* plays a share of the users and tends a share of the subnets. None takes orders from another, but they wait for one another.

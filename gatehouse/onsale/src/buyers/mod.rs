@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The driver starts a [`Fleet`] of gateways and some players, and itself only watches the nodes. Each player has a
-//! share of the users, and writes its own part of the record. `docs/onsale.md` says what is and is not shared.
+//! share of the users, and writes its own part of the record. `gatehouse/onsale/README.md` says what is and is not shared.
 
 mod connection;
 mod crowd;

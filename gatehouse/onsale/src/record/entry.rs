@@ -1,4 +1,4 @@
-//! What the `*.rec` files hold. `docs/record.md` explains each field; the order of fields is the format.
+//! What the `*.rec` files hold. `gatehouse/checker/README.md` explains each field; the order of fields is the format.
 
 use serde::{Deserialize, Serialize};
 

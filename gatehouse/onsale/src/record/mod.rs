@@ -1,4 +1,4 @@
-//! The record of a run: all that its clients sent and got back. `docs/record.md` is its specification.
+//! The record of a run: all that its clients sent and got back. `gatehouse/checker/README.md` is its specification.
 
 mod entry;
 

@@ -1,4 +1,4 @@
-//! The standard on-sale of `docs/onsale.md`, drawn from a seed.
+//! The standard on-sale of `gatehouse/onsale/README.md`, drawn from a seed.
 
 mod crowd;
 mod faults;

@@ -1,4 +1,4 @@
-//! Where a run's time went, from its record and its nodes' logs. `docs/onsale.md` explains the tables.
+//! Where a run's time went, from its record and its nodes' logs. `gatehouse/onsale/README.md` explains the tables.
 
 mod blocks;
 mod calls;

@@ -1,4 +1,4 @@
-//! The bounds that the limits on one message put on a trace. `docs/onsale.md` states them.
+//! The bounds that the limits on one message put on a trace. `gatehouse/onsale/README.md` states them.
 
 use std::collections::HashMap;
 
@@ -69,7 +69,7 @@ impl Bounds {
         ensure!(
             weight <= HOLD_WEIGHT_MAX,
             "a hold in section {number} could run out of gas: the seats in use and the largest party weigh {weight}, \
-             but may weigh {HOLD_WEIGHT_MAX} (see \"Bounds\" in docs/onsale.md)"
+             but may weigh {HOLD_WEIGHT_MAX} (see \"Bounds\" in gatehouse/onsale/README.md)"
         );
         Ok(())
     }

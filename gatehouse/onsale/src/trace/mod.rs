@@ -1,4 +1,4 @@
-//! Traces: a world, then events and faults in order of time. `docs/onsale.md` gives the format.
+//! Traces: a world, then events and faults in order of time. `gatehouse/onsale/README.md` gives the format.
 
 mod bounds;
 mod json;

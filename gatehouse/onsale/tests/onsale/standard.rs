@@ -1,4 +1,4 @@
-//! The generator against "The standard on-sale" in `docs/onsale.md`.
+//! The generator against "The standard on-sale" in `gatehouse/onsale/README.md`.
 
 use std::collections::{HashMap, HashSet};
 

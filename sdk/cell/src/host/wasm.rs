@@ -1,4 +1,4 @@
-//! The guest's half of the ABI in `docs/cell-reference.md`, and the little run time that a cell needs.
+//! The guest's half of the ABI in `docs/build/cell-reference.md`, and the little run time that a cell needs.
 
 #![allow(unsafe_code, reason = "the host is reached through raw pointers, and an allocator deals in them")]
 

@@ -1,4 +1,4 @@
-// Computed reads that trust no server: the client runs a cell's own `#[query]`, over proven rows of one height (docs/queries.md).
+// Computed reads that trust no server: the client runs a cell's own `#[query]`, over proven rows of one height (docs/build/queries.md).
 // It is an entry point of its own, so that a page without queries does not load it.
 
 import { toHex } from "../bytes.ts";

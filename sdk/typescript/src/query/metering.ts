@@ -1,5 +1,5 @@
 // Rewrites a module so that a JavaScript engine runs it as a replica does: with a limit on its work and its memory, and with one NaN.
-// Replicas have validated it, so it has only the instructions of docs/cell-reference.md.
+// Replicas have validated it, so it has only the instructions of docs/build/cell-reference.md.
 
 import type { Reader } from "../borsh.ts";
 import { join } from "../bytes.ts";

@@ -1,4 +1,4 @@
-// The host's half of the ABI in docs/cell-reference.md, for a handler that only reads.
+// The host's half of the ABI in docs/build/cell-reference.md, for a handler that only reads.
 
 import { p256 } from "@noble/curves/nist.js";
 import { sha256 } from "@noble/hashes/sha2.js";

@@ -1,4 +1,4 @@
-//! The gauntlet: odd on-sales under hard faults. `docs/gauntlet.md` says what fails a trial.
+//! The gauntlet: odd on-sales under hard faults. `testing/drills/gauntlet.md` says what fails a trial.
 //!
 //! A trial is played and judged like a drill. Its trace is written as text, from the documents alone.
 

@@ -1,4 +1,4 @@
-//! A trace under construction, in the format of docs/onsale.md. Times are in seconds.
+//! A trace under construction, in the format of gatehouse/onsale/README.md. Times are in seconds.
 
 use std::ops::Range;
 

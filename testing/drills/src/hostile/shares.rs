@@ -54,7 +54,7 @@ const REPLY_BYTES: usize = 16_000;
 const REPLY_BYTE_GAS: u64 = 64;
 const SMALL_QUOTA_BYTES: u64 = 16 << 20;
 
-/// `docs/drills.md` describes each.
+/// `testing/drills/README.md` describes each.
 #[derive(Clone, Copy)]
 pub(super) enum ShareAttack {
     IdleSubscriptionsAtNodes,

@@ -9,7 +9,7 @@ use tess_protocol::{NodeId, encode, keys};
 
 use crate::unpacked::eventually;
 
-/// The part of a row that docs/api.md describes, and that the work under way leaves as it is.
+/// The part of a row that docs/reference/api.md describes, and that the work under way leaves as it is.
 fn lasting_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
     let is_at_rest = key.starts_with(&keys::cells_of(AT_REST));
     match key {

@@ -36,7 +36,7 @@ fn catch_up(round_trip_ms: u64, is_deep: bool) -> Option<u64> {
     })
 }
 
-/// docs/onsale.md allows 10 s after a start.
+/// gatehouse/onsale/README.md allows 10 s after a start.
 #[test]
 fn a_node_catches_up_however_deep_the_key_that_keeps_changing() {
     let seconds = [30, 50].map(|round_trip_ms| {

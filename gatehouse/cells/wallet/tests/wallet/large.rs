@@ -1,4 +1,4 @@
-//! The largest sections and parties that `docs/onsale.md` allows.
+//! The largest sections and parties that `gatehouse/onsale/README.md` allows.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Holds the lodger's record to the promises, by their numbers in `docs/promises.md`.
+//! Holds the lodger's record to the promises, by their numbers in `docs/reference/promises.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
