@@ -300,7 +300,7 @@ protocol version raised to 7 by hand.
 
 | Runs | What they do |
 |---|---|
-| `up5`, `up6`, each also `full` and `big` | An upgrade from a real build of version 5 or 6, as [operations.md](../docs/operate/operations.md#upgrading) says. Some 80 to 220 calls are accepted and unanswered at the stop. One tenant is suspended and one node misses the stop; power cuts and wipes follow. `full` has small quotas and two tenants, and `big` a tenant of 80 MB |
+| `up5`, `up6`, each also `full` and `big` | An upgrade from a real build of version 5 or 6, as [operations.md](../docs/operate/upgrading.md) says. Some 80 to 220 calls are accepted and unanswered at the stop. One tenant is suspended and one node misses the stop; power cuts and wipes follow. `full` has small quotas and two tenants, and `big` a tenant of 80 MB |
 | `rush2`, `rival2`, `rivalchaos` | More chains than there is room for, of one tenant or two, with wipes, lowered quotas, power cuts and cuts |
 | `held` | A suspension without grace, which is not lifted until 100 chains that move money are answered |
 | `cold` | Calls of 1,024 rows all over 96 MB, while nodes restart, rewind and take snapshots |
@@ -658,7 +658,7 @@ One tester who had written none of the code extended the outside check to widths
 
 ### What is new
 
-Each run is judged by all the older promises too. Every step is a command of [operations.md](../docs/operate/operations.md#replacing-members).
+Each run is judged by all the older promises too. Every step is a command of [operations.md](../docs/operate/members.md#replace-a-member).
 
 | Id | Promise | Runs |
 |---|---|---|

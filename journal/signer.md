@@ -39,7 +39,7 @@ a forgetful node can break one rule at one height, and not two rules at two. (S8
 
 A node signs no header twice, so a height that was executed but not certified before a restart may never have a certificate of its own.
 A later one covers it. The block at an upgrade's stop has no later one, and the operator may have to move the stop
-([operations.md](../docs/operate/operations.md#upgrading)). Each answer to a starting node costs one signature.
+([operations.md](../docs/operate/upgrading.md)). Each answer to a starting node costs one signature.
 
 ## The model
 

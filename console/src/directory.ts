@@ -2,7 +2,7 @@
 
 import { keys, only, Reader, readMembers, type Client, type NetworkFile } from "@tessellate/client";
 
-/** The rows are listed in docs/operate/governance.md. */
+/** The rows are listed in docs/reference/orders.md. */
 const [ACTIVATED_KEY, ORDER_KEY] = [Uint8Array.of(6, 4), Uint8Array.of(6, 5)];
 const READ_MS = 5000;
 

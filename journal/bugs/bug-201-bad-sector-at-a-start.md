@@ -25,7 +25,7 @@ The simulator's tests were seen to fail with each of four parts taken out: the e
 **Cost.** No message or format has changed, and nothing changes while disks can be read.
 - Such a node counts as one of the f that are down until it has its reports. So it waits if f others are down too, where a node with garbled bytes would go on. That is new for a bad sector in a checkpoint's root.
 - A lone node waits until the bytes come back or an operator acts, and so do over f nodes that start with bad sectors together. They may hold the only copies of saved calls.
-  [The manual](../../docs/operate/alerts.md#alerts) says what to do.
+  [The manual](../../docs/operate/repairs.md#a-disk-has-bad-sectors) says what to do.
 - A node whose reads come back before it serves starts once more, which ends its connections.
 
 ## The attack on the fix

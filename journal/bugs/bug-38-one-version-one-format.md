@@ -11,6 +11,6 @@ under a comment that forbids it.
 
 **Test.** `fixtures::a_version_has_one_recording_and_one_compiler`. It fails if any of the four older recordings of version 5 is put in place of the last.
 
-**Cost.** An upgrade from version 5 needs the whole network to stop, as [operations.md](../../docs/operate/operations.md#upgrading) describes.
+**Cost.** An upgrade from version 5 needs the whole network to stop, as [operations.md](../../docs/operate/upgrading.md) describes.
 
 **Independent attack.** By reading, the recorder cannot replace a listed version, and the test fails if the recording or Wasmtime changes alone. It does not notice a change that the recording does not show.

@@ -1,7 +1,7 @@
 # Bug 463: lying leavers can keep a client with the founding file from the newcomers
 
 **How it showed.** In the outside check's run `leave13`, at 65f96082 and a load average of about 120, twelve of 13 founders had been replaced. All twelve went on running, with the lie `corrupt`. `tess call`, with only the founding file
-and no gateway, gave up after 20 s: "it takes 5 sources to tell the present height of subnet 0, and only 1 answered". The thirteenth founder served, and [operations.md](../../docs/operate/operations.md#replacing-members) says that one is enough.
+and no gateway, gave up after 20 s: "it takes 5 sources to tell the present height of subnet 0, and only 1 answered". The thirteenth founder served, and [operations.md](../../docs/operate/members.md#replace-a-member) says that one is enough.
 The same call succeeded with four and with eight such leavers, and through a gateway. No wrong answer was shown. The run had passed at 95ed8962, where eight of the twelve were honest.
 
 **Causes.** The pool read the epoch as it reads anything, so it believed an old state once f + 1 sources had shown it. But any number of leavers may lie. And it read the epoch early only if a link had failed, and otherwise after 55 s.

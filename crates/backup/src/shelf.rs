@@ -32,7 +32,7 @@ impl Shelf {
         ensure!(
             !Log::exists(&*folder)? || DiskVersion::find(&*folder)?.version() == Some(1),
             "{} is a node's own data folder, and its checkpoint lacks the calls in its log. Start that node and back it up, \
-             or copy the folder as under \"Two chains\" in docs/operate/operations.md",
+             or copy the folder as under \"Two chains\" in docs/operate/repairs.md",
             path.display()
         );
         let (state, saved) = State::open(folder.clone(), MEMORY_BUDGET_BYTES)?;

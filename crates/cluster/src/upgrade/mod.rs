@@ -1,7 +1,7 @@
 //! Prepares a local network that an older release left, however it was stopped, for a later protocol version.
 //!
 //! A block may run only under the rules that it was certified under, so only the older program can replay its logs. This takes the
-//! steps of "Upgrading by hand" in docs/operate/operations.md: it runs that program up to a `stop_at`, and keeps copies to go back to. The new nodes
+//! steps of "Upgrading by hand" in docs/operate/upgrading.md: it runs that program up to a `stop_at`, and keeps copies to go back to. The new nodes
 //! then take over their own folders, as on any other network. Nothing here executes a block, gives a node another's state or signs.
 
 mod aside;
@@ -60,7 +60,7 @@ impl Folder {
             ensure!(
                 !self.has_added_subnets() || survey.awaits_staged_release(),
                 "{path} has an added subnet, which runs elsewhere and would be left behind. Run the older `tess up`, and \
-                 upgrade by an order: see \"Upgrading\" in docs/operate/operations.md"
+                 upgrade by an order: see docs/operate/upgrading.md"
             );
             let Some(notice) = notices.next() else {
                 bail!(

@@ -47,7 +47,7 @@ impl Folder {
     pub(super) fn check_program(&self, version: u16) -> Result<()> {
         ensure!(
             version > 1,
-            "it is of protocol version 1, which cannot stop for an upgrade. See \"Upgrading by hand\" in docs/operate/operations.md"
+            "it is of protocol version 1, which cannot stop for an upgrade. See \"Upgrading by hand\" in docs/operate/upgrading.md"
         );
         let file = self.program(version);
         let check = || {

@@ -77,7 +77,7 @@ impl<'a> Survey<'a> {
                     survey.of(subnet).filter(|(_, it)| !it.holds_chain || it.is_restored).count()
                         < folder.quorum(subnet),
                     "most nodes of subnet {subnet} were restored, and {} may hold later calls, which the older release would \
-                     not give them. Copy it in the place of theirs, as under \"Two chains\" in docs/operate/operations.md, and try again",
+                     not give them. Copy it in the place of theirs, as under \"Two chains\" in docs/operate/repairs.md, and try again",
                     folder.data(survivor).display()
                 );
             }
@@ -86,7 +86,7 @@ impl<'a> Survey<'a> {
             ensure!(
                 survey.of(subnet).count() >= folder.quorum(subnet),
                 "too many members of subnet {subnet} run elsewhere for `tess up` to upgrade it. Run the older `tess up`, and \
-                 upgrade by an order: see \"Upgrading\" in docs/operate/operations.md"
+                 upgrade by an order: see docs/operate/upgrading.md"
             );
         }
         Ok(survey)

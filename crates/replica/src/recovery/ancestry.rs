@@ -86,7 +86,7 @@ impl AncestryCheck {
         if peers(Presence::Absent).len() > faults {
             out.halt(format!(
                 "its peers {:?} are on another chain, which lacks this node's final block at height {}. The subnet has been restored \
-                 or founded again. This data folder is intact, and may be the last copy of saved calls. See \"Two chains\" in docs/operate/operations.md",
+                 or founded again. This data folder is intact, and may be the last copy of saved calls. See \"Two chains\" in docs/operate/repairs.md",
                 peers(Presence::Absent),
                 tip.height
             ));

@@ -64,7 +64,7 @@ impl Joining {
             ),
             Self::Restored => tracing::warn!(
                 "the data folder was restored from a backup, and a peer may hold later calls. So this node waits until it has \
-                 caught up with every member, or with over f that were not restored. See \"Backups\" in docs/operate/operations.md"
+                 caught up with every member, or with over f that were not restored. See docs/operate/backups.md"
             ),
         }
     }

@@ -40,7 +40,7 @@ pub enum UpgradeError {
     #[error(
         "the data folder is of protocol version {0}, and this release runs version {ours}. The node did \
          not reach a `stop_at` or a handover, so its log would be replayed under other rules. Its log and checkpoint are unchanged. Run the release \
-         that wrote it, and see \"Upgrading\" in docs/operate/operations.md",
+         that wrote it, and see docs/operate/upgrading.md",
         ours = PROTOCOL_VERSION
     )]
     NotStopped(u64),

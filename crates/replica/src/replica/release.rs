@@ -56,7 +56,7 @@ impl Replica {
                 version,
                 is_staged,
                 "the subnet has moved to another protocol version. This node serves nobody until it has switched to a staged \
-                 release of that version; see \"Upgrading\" in docs/operate/operations.md"
+                 release of that version; see docs/operate/upgrading.md"
             );
             self.retention.need_checkpoint(last, &mut self.out);
             if is_staged {

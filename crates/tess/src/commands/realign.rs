@@ -9,7 +9,7 @@ use crate::Globals;
 use crate::output::Exit;
 use crate::session::Session;
 
-/// Run it whenever all of a subnet's nodes have been restored. What the subnet had under way at the backup runs again, so its messages may arrive twice. Read "Backups" in the manual first.
+/// Run it whenever all of a subnet's nodes have been restored. What the subnet had under way at the backup runs again, so its messages may arrive twice. Read docs/operate/backups.md first.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The subnet that was restored

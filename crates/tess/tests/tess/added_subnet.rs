@@ -1,4 +1,4 @@
-//! "Adding a subnet" in docs/operate/operations.md.
+//! "Add a subnet" in docs/operate/founding.md.
 
 use std::fs;
 

@@ -1,4 +1,4 @@
-//! "Replacing members" and "Upgrading" in docs/operate/operations.md. `drill changes` makes both changes in mid-sale.
+//! The procedures of docs/operate/members.md and upgrading.md. `drill changes` makes both changes in mid-sale.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

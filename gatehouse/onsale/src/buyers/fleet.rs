@@ -142,7 +142,7 @@ impl Fleet {
                 config.upstream.gateways = upstream.chunks(2).cycle().nth(index).unwrap_or_default().to_vec();
                 config.upstream.trusted = total > count;
             } else {
-                // As `docs/operate/operations.md` advises.
+                // As `docs/operate/gateways.md` advises.
                 config.linger_ms = UPSTREAM_LINGER_MS;
                 config.listen.reserved = vec![[127, 0, 0, 1].into()];
                 config.limits.requests_a_connection = 16_384;

@@ -30,7 +30,7 @@ pub(super) struct AddedSubnet {
 }
 
 impl AddedSubnet {
-    /// Follows "Adding a subnet" in docs/operate/operations.md.
+    /// Follows "Add a subnet" in docs/operate/founding.md.
     pub(super) fn found(stage: &Stage, signers: &[&str]) -> Result<Self> {
         let (folder, World { subnets, nodes, rtt_ms, .. }, host) =
             (stage.cluster.folder(), stage.shop.world, private_host()?);

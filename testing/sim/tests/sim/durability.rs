@@ -190,7 +190,7 @@ fn a_fault_in_every_disks_reads_at_once_deletes_nothing() {
     assert_eq!(count_after_a_power_cut(&mut sim, cell, 4), SAVED);
 }
 
-/// Machines are replaced as docs/operate/operations.md says: f at most, and all of a group serve before the next is begun.
+/// Machines are replaced as docs/operate/repairs.md says: f at most, and all of a group serve before the next is begun.
 /// The power goes as the last group is wiped.
 fn count_after_replacing(nodes: u8, slow_lane: WorkerKind, slowness: Duration) -> u64 {
     let (mut sim, cell) = with_saved_calls(nodes);
