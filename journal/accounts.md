@@ -1,6 +1,6 @@
 # Accounts: one way to share what is short
 
-The rules are under [Accounts](../docs/design/replica.md#accounts). The runs were on a 32-core EPYC (Zen 5) that was doing nothing else, unless
+The rules are under [Accounts](../docs/design/serving.md#accounts). The runs were on a 32-core EPYC (Zen 5) that was doing nothing else, unless
 it says otherwise, and each was made once. They used 13 nodes, 3,000 calls and 6,000 reads a second, and 100,000 buyers behind ten gateways.
 
 ## The problem

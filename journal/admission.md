@@ -2,7 +2,7 @@
 
 All runs were on the 32-core Xeon VM while it was shared with builds and other runs, at load averages of 20 to 145. So they
 show what fails and what does not collapse, and little about speed. Each was made once. The rules are V1 to V5 in
-[docs/replica.md](../docs/design/replica.md#admission).
+[docs/replica.md](../docs/design/admission.md).
 
 ## Forged calls locked out real ones
 

@@ -6,7 +6,7 @@ since one late piece made its source a suspect, and every request to a suspect a
 took a third of a crowded machine, and so pushed a sale into a backlog.
 
 **Where it stands.** Downloads fill a link in the simulator, and yielding shortens waits on a crowded machine. **On real links the line Links is still missed.**
-The rules are J5, `bulk.one-budget` and `catch-up.yields` in [docs/replica.md](../docs/design/replica.md).
+The rules are J5, `bulk.one-budget` and `catch-up.yields` in [the design](../docs/design/catch-up.md).
 
 ## How to see the link
 

@@ -213,7 +213,7 @@ the tests as strict, except as follows.
 | The simulator closes a link that is over its budget | The reason is true, but the model is kinder than a node. A node starts its 2 s anew after a break of 100 ms, loses both directions, and must dial again. The model does none of these | Model all three |
 | The simulator closes the links of a process that ends | Right. But seed 2101066 now has another history, and no story took its place | A story that restarts both ends of a link with a backlog |
 | The two stories of `wipes.rs` | As strict, and the control shares the first story's timing. The story of the power cut has no control, and nobody has recorded that it can still fail | See it fail without the sync of rule S8 |
-| The tests of R3 | Rightly removed. [protocol.md](../docs/design/protocol.md#old-disks) no longer promises it, and S7 has its own test. The new test excuses its node from the whole audit, though it may break only S4 | Assert that it casts no second vote to finalize at that height |
+| The tests of R3 | Rightly removed. [protocol.md](../docs/design/safety.md#old-disks) no longer promises it, and S7 has its own test. The new test excuses its node from the whole audit, though it may break only S4 | Assert that it casts no second vote to finalize at that height |
 | `drill hostile`; `--faults adaptive` | Both were planned, and both cover less. No attack shares the buyers' address, and a subnet meets 7 strategies of 15, where it met all 9 | Run `drill fresh-keys` too, and each `--strategy` alone |
 
 `a_second_block_disqualifies_its_maker` is right. Left as it was, its runner-up would have been refused for its age, and not for its rank.

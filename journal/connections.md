@@ -7,7 +7,7 @@ height that would never come took everyone's places in a queue.
 
 These had one cause. We had a table of costs for the messages that we had thought of, and counted memory by guessing what a
 library's buffers held. A gateway needs the same server, so the replacement is a crate, `crates/server`. Its rules are K1 to K4 in
-[docs/replica.md](../docs/design/replica.md#clients).
+[docs/replica.md](../docs/design/serving.md).
 
 ## Time is measured
 

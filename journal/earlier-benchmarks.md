@@ -190,7 +190,7 @@ steps. It takes about five minutes. Two earlier runs, on the Xeon among builds, 
 ## Growth
 
 How streams are kept from costing more than they carry is in [journal/streams.md](streams.md). Past 26 subnets, makers also share out the
-streams ([L7](../docs/design/replica.md#streams)). With nothing but buys at a fixed pace, a node's round then costs 11% more among 76 subnets of 4 than among 8, where it cost 44% more.
+streams ([L7](../docs/design/streams.md)). With nothing but buys at a fixed pace, a node's round then costs 11% more among 76 subnets of 4 than among 8, where it cost 44% more.
 Among 32 subnets of 13 it costs 8% more, where it cost 13%. [journal/many-subnets.md](many-subnets.md) has those runs, and what buys pay for it. The plot is older.
 
 ![CPU, messages and bytes for each call, against the number of subnets](../docs/images/growth.svg)
@@ -298,7 +298,7 @@ With chaos, two nodes took 21 and 22 s to serve after their last fault, where 10
 `cargo bench --profile quick -p gatehouse-onsale --bench execution -- 1 5 80 1 4 WIDTH` routes, runs and hashes the launch's calls on one subnet: 40,000 cells in memory, and 4,700 calls a block.
 These are three runs of 39d5f851 on a separate 32-core EPYC VM. The aims are 8 µs at width 1 and 2.5 at width 8, and **both are missed**. [The journal](waves.md) has the profile.
 
-| [Width](../docs/design/routing.md#groups) | 1 | 2 | 4 | 8 |
+| [Width](../docs/design/gas.md#groups) | 1 | 2 | 4 | 8 |
 |---|---|---|---|---|
 | µs a call | 9.9, 12.0, 10.0 | 5.6, 8.1, 7.1 | 3.5, 5.0, 3.5 | 3.0, 3.5, 2.9 |
 | µs of CPU a call | 10.0, 12.1, 10.1 | 10.2, 14.0, 12.4 | 11.1, 15.1, 11.1 | 13.9, 17.8, 15.3 |

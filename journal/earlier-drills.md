@@ -356,7 +356,7 @@ At `9804f16` it passed again, alone on a 32-core EPYC: holds waited 188 ms, the 
 Gatehouse requires passes, and has no allowance for guests. New keys, forgeries that carry a true pass, and false or stolen passes
 each come at 6,000 calls a second. The holders must meet the second row, and the cell that is attacked may gain no stranger's nonce.
 It passed on the shared Xeon at a load average of 92: holds waited 477 ms (1,000), and none of the million calls ran.
-With [accounts](../docs/design/replica.md#accounts) it passed again, alone on a 32-core EPYC: holds waited 190 and 199 ms in two runs, and the nodes used 2.9 and 3.3 cores.
+With [accounts](../docs/design/serving.md#accounts) it passed again, alone on a 32-core EPYC: holds waited 190 and 199 ms in two runs, and the nodes used 2.9 and 3.3 cores.
 
 ## browsers
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A network was frozen at its founding. A member that left, or whose key leaked, used up one of the f for ever, and a new protocol version took two edits and two restarts by everyone.
-[The rules](../docs/design/protocol.md#epochs) say what there is now, and [the model](handover-model.md) came first. The options below were reasoned about, and only the chosen ones were built.
+[The rules](../docs/design/epochs.md) say what there is now, and [the model](handover-model.md) came first. The options below were reasoned about, and only the chosen ones were built.
 
 ## Decisions
 

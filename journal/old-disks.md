@@ -2,7 +2,7 @@
 
 Safety rests on two promises: having backed one block, do not vote to finalize another, and the reverse. A node that is
 wiped, or restored from a copy, has forgotten what it promised, and its disk looks like any other. The rules and the
-argument are in [docs/protocol.md](../docs/design/protocol.md#old-disks). These options were reasoned about; only the last was built.
+argument are in [docs/protocol.md](../docs/design/safety.md#old-disks). These options were reasoned about; only the last was built.
 
 | Option | Why not |
 |---|---|

@@ -20,7 +20,7 @@ import {
 
 const ENTRIES_SHOWN = 200;
 const VALUE_CHARACTERS_SHOWN = 400;
-/** As for a watch, under rule `fresh.silence` of docs/design/client-policy.md. */
+/** As for a watch, under rule `fresh.silence`. */
 const STALE_AFTER_MS = 5000;
 
 export interface Inspection {

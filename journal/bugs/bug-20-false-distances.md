@@ -1,7 +1,7 @@
 # Bug 20: with one distant honest node, four liars stopped finalization for as long as they liked
 
 This page has the design that bugs [22](bug-22-slow-subnets.md) and [23](bug-23-long-timers.md) share. It is rule T4 of
-[docs/protocol.md](../../docs/design/protocol.md#time), in `crates/consensus/src/pacemaker.rs`.
+[docs/protocol.md](../../docs/design/time.md), in `crates/consensus/src/pacemaker.rs`.
 
 **How it showed.** One honest node of thirteen was 200 ms from the rest, and four liars withheld their votes to finalize. An idle subnet
 finalized nothing for 41 s, and for all 600 s of the run once one honest node had restarted.

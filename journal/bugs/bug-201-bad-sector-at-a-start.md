@@ -40,7 +40,7 @@ The tests of the first and third were seen to fail without their mendings, which
      `a_pair_loses_nothing_if_one_disk_is_empty_and_the_other_cannot_be_read_for_a_while` fails with that fix.
    - The second allowed that only if both logs were read whole. A third tester did the same with a node that had a checkpoint and no log yet, as after a restore. All went on from the empty state. The code from before bug 201's fix did so too, if the root was unreadable.
 
-   So waiting is what keeps the only copy. A node without part of its log may vote for a rival, like any with an [old disk](../../docs/design/protocol.md#old-disks), so these tests hold it to the votes of a wiped node. The second tester found that honest.
+   So waiting is what keeps the only copy. A node without part of its log may vote for a rival, like any with an [old disk](../../docs/design/safety.md#old-disks), so these tests hold it to the votes of a wiped node. The second tester found that honest.
 3. **A SIGTERM was lost** if it came just as the node started again within its process, since each life had its own listener. One now serves them all. Test: `a_sigterm_between_two_lives_stops_the_node`. It costs nothing.
 
 ## The second fix: a repaired sector stops counting

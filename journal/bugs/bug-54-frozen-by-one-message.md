@@ -5,7 +5,7 @@ for held it for 6 s each.
 
 **Cause.** The client hashed every witness as it decoded it, and began a pairing for every proof at once. A request's timer waited for all of that.
 
-**Fix.** Rules W1, W2 and T1 of the [client policy](../../docs/design/client-policy.md#work). Nothing is spent on a proof until a request wants it, and a proof
+**Fix.** Rules W1, W2 and T1 of the [client policy](../../docs/design/client-policy.md#hedging). Nothing is spent on a proof until a request wants it, and a proof
 of outcomes finds its calls by a scan for their ids. The certificate comes first, one at a time for each request and source. Hashing gives way
 every 30 ms, since a true certificate can come with a false witness, and stops once its requests have ended. Verifying puts off a hedge by 1.5 s at most. A connection that sends many more
 responses than were asked for is closed. Updates are not counted, so a source can still keep a subscriber busy with true ones, one at a time.

@@ -1,6 +1,10 @@
-//! Rule `backup.same-chain`. Where a backup's chain ends, which decides what may replace it.
+//! **`backup.same-chain`.** Where a backup's chain ends, which decides what may replace it.
 //!
 //! The state says so itself. A copy is kept beside it, so that a state that no longer opens can still be repaired from its own chain.
+//!
+//! A refresh applies the test of `catch-up.same-chain` to each maker's last block in the backup, and goes on
+//! only if they are proven. It also keeps those blocks in the file `state-chain-tip`, for when the state does
+//! not open. With neither the state nor that file, it changes nothing.
 
 use std::sync::Arc;
 

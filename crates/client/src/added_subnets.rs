@@ -1,4 +1,8 @@
 //! Proves which subnets the network has now, and who their members are. The network file lists only those of the founding.
+//!
+//! **`sources.every-subnet`.** A subnet that missed an order has a short list. So the client says that a
+//! subnet or a family does not exist, or that all subnets are done, only after a proof from every subnet that
+//! any of them lists. A proof that is known to be stale shows no absence, and is an error.
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -1,4 +1,9 @@
-//! Rule `end.one-way` of `docs/design/client-policy.md`: how a call that was given to a pool ends, whatever goes wrong on its way.
+//! **`end.one-way`.** How a call that was given to a pool ends, whatever goes wrong on its way.
+//!
+//! Once anyone could find or send a call, it ends only with its verdict, as pending or as unknown, or as
+//! rejected for its own bytes. An error of a read or of the store never stands in for those. Only the first
+//! write can fail a call. If that write may have taken effect, the call is unknown, and is stored again
+//! before it is sent. See journal/one-record-for-each-call.md.
 
 use std::time::Duration;
 

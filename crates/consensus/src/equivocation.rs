@@ -1,4 +1,8 @@
 //! The one lie that can be proven to a stranger.
+//!
+//! **`vote.equivocation`.** Two blocks by one maker at one height disqualify it for that round under
+//! `vote.best`. Send both to everyone. Log the first such proof against each maker. A maker's vote for its
+//! own block, in a notarization or alone, counts as making it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{Height, Network, NodeIndex, SubnetId};

@@ -1,5 +1,14 @@
-//! Rule `vote.outage`. A skip block follows from its parent, so a series of them can be left out wherever a chain is kept or sent.
+//! **`vote.outage`.** A skip block follows from its parent, so a series of them can be left out wherever a chain is kept or sent.
 //! That leaves a *gap*, which whoever needs the blocks fills again.
+//!
+//! With 320 rounds unfinalized the subnet is in an *outage*. Nodes then make no blocks, and vote only for
+//! skip blocks. At its turn, a maker that has not voted chooses a notarized parent by voting for its skip
+//! block. Opinions do not count in these ranks. A node votes like the best-ranked maker whose turn has come,
+//! and for any skip block that has f + 1 votes. `vote.skip` still applies.
+//!
+//! A node keeps only the last 64 skip blocks, and one notarization in 8,192 heights. It writes its marks and
+//! the other notarizations to a *transient log*, where each replaces those before. That log is synced second,
+//! so marks go there for as long as the newest notarization does.
 
 use tess_protocol::{Block, Height};
 

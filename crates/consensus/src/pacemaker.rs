@@ -3,6 +3,19 @@
 //!
 //! The pacemaker knows no block and no vote, and nothing that it says can affect safety. Beside what it measures, its
 //! waits follow only how many rounds are `unfinalized`, because all nodes see that alike whatever liars show them.
+//!
+//! **`time.round-trip`.** Every timer runs on a monotonic clock, and follows one estimate of the round trip.
+//! A *heartbeat* goes with each vote for a block, and echoes the last heartbeat of every peer. A node smooths
+//! the round trips to each peer as TCP does, leaves out the f slowest peers, and takes the slowest of the
+//! rest. So liars cannot raise the estimate. Two samples in a row under a sixth of a peer's timeout start its
+//! estimate afresh.
+//!
+//! ```text
+//! timeout       = mean + 4 × deviation + 10 ms
+//! usual delay   = own sync time + 1.5 × mean + timeout, but from 75 to 500 ms; and the stretched grace
+//! rank delay    = the usual delay, or longer by `time.lag`
+//! round timeout = (2f + 3) × rank delay, but at most 2 s + rank delay, or three rank delays if that is more
+//! ```
 
 mod peers;
 mod stretch;

@@ -3,6 +3,20 @@
 //!
 //! The opinions are read from the chain being extended, so all nodes that extend one block agree on the ranks.
 //! Among f + 1 makers one is honest, so liars alone cannot demote an honest maker.
+//!
+//! **`ranks.order`.** The nodes are ordered by the hash of the beacon, the height and their index. A node
+//! that more than f of the parent block's opinions suspect is *demoted* to the end. At most f are demoted,
+//! the most suspected first. A node's place is its *rank* for children of that parent.
+//!
+//! **`ranks.opinions`.** A block repeats its parent's *opinions*, except its own maker's and those older than
+//! 4n heights, and may add a new one of its maker's. An opinion suspects at most f nodes: those that have
+//! failed most of late, and then those that have ever been proven to equivocate.
+//!
+//! **`makers.remote`.** A node is *remote* if its round trip is a quarter longer than both the pace and the
+//! median of the round trips that the nodes tell in their heartbeats. Its blocks would lengthen their rounds,
+//! so its opinion names itself, if there is room. That demotes it until the opinion lapses, unless suspected
+//! nodes take up the f places. No node can demote another in this way, and the beacon still orders the rest.
+//! Liars can make a node seem remote only if some honest peer is really that far from it.
 
 use std::cmp::Reverse;
 

@@ -2,6 +2,9 @@
 //! accepts no signature for a key of small order.
 //!
 //! The signed bytes are `varint(len(namespace)) || namespace || message`.
+//!
+//! **`keys.no-small-order`.** A key of small order is nobody's. Replicas accept no signature of such a key,
+//! and refuse it as an owner or an issuer.
 
 use std::fmt;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use tess_protocol::{Block, Incarnation, TimeGaps, keys};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
-/// A run of skip blocks may be executed in one step (rule `headers.skips` of docs/design/replica.md), so none of them is recorded.
+/// A run of skip blocks may be executed in one step (rule `headers.skips`), so none of them is recorded.
 pub(crate) fn record(state: &mut State, block: &Block) {
     if block.is_skip_block() {
         return;

@@ -1,4 +1,13 @@
 //! Randomness that nobody could know when it was asked for (rule `timers.randomness`).
+//!
+//! **`timers.randomness`.** While requests wait, the state names one height whose *draw* it wants. That is
+//! the subnet's threshold signature on `tess/draw`, the network, the subnet, that height and its block's
+//! hash. Replicas sign their shares only once they have executed that height, and the signature enters a
+//! later block.
+//!
+//! The draw answers all that was asked up to that height, in order, each with a hash of the draw and the
+//! request's position. The next height wanted is that of the block which took the draw. No other draw is
+//! taken, so a maker has no choice.
 
 use tess_crypto::Hash;
 use tess_protocol::{Block, BlockHash, CellId, Draw, Height, encode, keys};

@@ -1,4 +1,11 @@
-//! Rule `messages.ids`. Ids that a client's call gets again if a restore from a backup makes it run again.
+//! **`messages.ids`.** Ids that a client's call gets again if a restore from a backup makes it run again.
+//!
+//! A handler's new id is a hash of the client's call and the handler's purpose, plus a count of equal
+//! purposes. A chain that no client began makes no ids, and nor does `init` or an upgrade.
+//!
+//! After a walk of a store, a draw or `forget_call`, another call might do the same work, so the chain makes
+//! no more ids. Nor does it after a handler that made some has committed, since the next handler would count
+//! from the start. One flag in the return stack records both.
 
 use std::collections::BTreeMap;
 

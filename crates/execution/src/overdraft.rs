@@ -1,6 +1,11 @@
-//! Rule `waiting.sparing`. Runs a cell's message again, with more and more sends that need no room, until its handler has all that it insists on.
+//! **`waiting.sparing`.** Runs a cell's message again, with more and more sends that need no room, until its handler has all that it insists on.
 //!
 //! The handler is told of the shortage first, since many a handler can do without its call, and some take all the room there is.
+//!
+//! A handler that may overdraw first gets 8 sends without room, towards the subnet that it lacked, and four
+//! times as many whenever it gives up again. A shortage towards another subnet is judged by itself. Once
+//! those runs have taken half of a message's gas, the next needs no room towards any subnet that is not in
+//! trouble, and the one after that none at all.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,26 @@
 //! Runs one message, and sees to its answer.
+//!
+//! **`messages.atomic`.** A handler's writes, sends and timers commit together or not at all. A cell's `seq`
+//! counts each message taken, whatever its ending. It also counts each `#[upgrade]` handler of an upgrade
+//! that succeeds, or 1 if the upgrade only converts rows. So a cell's store never changes while `seq` stands
+//! still.
+//!
+//! The cell's newest 64 log lines are kept whatever the ending, if storage allows. A failure that nobody
+//! waits for is logged too. So is a trap or a want of gas that is answered to a cell, which learns only its
+//! kind. Those lines replace the oldest if storage is full.
+//!
+//! **`messages.depth`.** A forward past 16 cells fails, and is undone.
+//!
+//! **`messages.unreadable`.** A callee must not stop its caller's clean-up. So an answer handler that fails
+//! on a reply or refusal is undone, logged, and run again with the failure `Unreadable`. That is one message,
+//! but each run has a message's gas.
+//!
+//! **`messages.unfinished`.** An answer handler follows a step that has committed. So if it fails, whoever
+//! waits gets `Unfinished`, which a cell sees as `Unreadable`. Every other failure means that the call
+//! changed nothing.
+//!
+//! **`messages.handlers`.** A handler traps if one of its calls names an answer handler that the module
+//! lacks.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,35 @@
 //! Shares a block's gas between tenants, and each tenant's part between its cells.
+//!
+//! **`gas.block`.** A block has the gas that its maker asked for, up to the limit. A message may start while
+//! any is left, and runs to its own limit. Routing is paid first, but takes at most half. With no gas, a
+//! block only routes.
+//!
+//! **`gas.fair`.** The tenant with the least *utilization* goes next. That is its gas of about the last
+//! second of running time, divided by its assured gas for that time. It is assured `assured_gas` for each
+//! eighth of a second, or for each block if those are slower. Within the tenant:
+//!
+//! 1. Each cell with a backlog, or with messages that are no longer held or waiting, has a turn, from where
+//!    the last block stopped. So runnable work has a turn within one such round. A block looks at 1,024 cells
+//!    for waiting calls, and the next block goes on from the first that got no turn.
+//! 2. Then come the cells that have had under a turn's gas (250,000) in this block. They go in passes, each
+//!    in the order in which the block first met them.
+//! 3. After those, the cell that has had least goes next.
+//!
+//! **`backlogs.drain`.** In full blocks, new calls to idle cells would always overtake a busy cell's. So if a
+//! tenant began the block with a backlog, its cells that have had a whole turn go next whenever the turns
+//! that left work behind have had under half of its gas.
+//!
+//! **`gas.end-early`.** Once some tenant has run all that it had, its replies wait only for the block to end.
+//! From then on a tenant is passed over if it has been using more than it is assured, or has used its
+//! `assured_gas` in this block. A tenant alone has the whole block.
+//!
+//! **`groups.turn`.** If a tenant has two groups or more, its first turn in a block is *wide*. Its manager
+//! runs first. Then its groups get seven eighths of its part of the remaining gas. That part follows
+//! `assured_gas` among the tenants with work, and under `gas.end-early` is at most its `assured_gas`. No
+//! groups are made for under 800,000.
+//!
+//! The last eighth always goes to ordinary turns, so the round of `gas.fair` goes on. Each group accepts its
+//! own calls, with its own budget and shares (`calls.share`).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};

@@ -1,4 +1,8 @@
 //! Timers, kept for each tenant in order of their time (rule `timers.due`).
+//!
+//! **`timers.due`.** A timer joins its inbox in the first block that has reached its time, with ties in the
+//! order set. A block releases 1,024 timers for each tenant. For a congested tenant it stops at the first
+//! cell that is not lightly loaded. Until it runs, a timer counts as storage.
 
 use tess_protocol::{CellId, TenantId, Time};
 use tess_routing::layout::{self, Rows};

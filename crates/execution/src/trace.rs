@@ -1,4 +1,8 @@
-//! Rule `trace.steps`. Records the steps of clients' calls that fail, and every step of a call that its tenant watches.
+//! **`trace.steps`.** Records the steps of clients' calls that fail, and every step of a call that its tenant watches.
+//!
+//! A handler's run joins its client's call's trace if it fails or is given a failure, other than `busy`, or
+//! if its tenant watches the call. The tenant pays gas but no storage, having at most 1,024 traces of about
+//! 4 KiB.
 
 use std::collections::BTreeMap;
 

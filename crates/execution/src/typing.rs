@@ -1,4 +1,15 @@
 //! Rules `types.calls`, `types.messages` and `types.untyped`: each message names its types, and runs only in a handler that has the same.
+//!
+//! **`types.calls`.** A client's typed call fails without running if the module's interface differs at that
+//! moment. The answer handlers of its chain always run, since they may have steps to undo. So its reply or
+//! refusal begins with the digest of the type that the last handler declares.
+//!
+//! **`types.messages`.** A cell's typed call carries a digest of its arguments' type, and of any awaited
+//! reply's. Answers and contexts carry one too. Replicas compute the digests from modules' descriptions,
+//! covering only the enum variants that the value has.
+//!
+//! A call that does not fit fails without running, and an answer that does not fit is `Unreadable`. A context
+//! that does not fit, which only a restore can cause, fails its handler.
 
 use tess_protocol::catalog::Member;
 use tess_protocol::manager::CREATE_MEMBER;

@@ -1,4 +1,7 @@
-//! Rule `usage.totals`. Adds a block to its tenants' statements.
+//! **`usage.totals`.** Adds a block to its tenants' statements.
+//!
+//! After a block, each tenant's statement gains its gas, messages and calls, and the storage held since the
+//! last. It is not written if only the time has changed.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,4 +1,12 @@
-//! Rule `groups.waves`. Runs groups of one tenant's cells side by side, and passes their messages on between waves.
+//! **`groups.waves`.** Runs groups of one tenant's cells side by side, and passes their messages on between waves.
+//!
+//! In a *wave* each group follows `gas.fair`, with at most a quarter of the turn's gas, and begins its
+//! backlogs at a cell that the height picks. Messages reach another group in the next wave, and anywhere else
+//! when the turn ends. Waves go on while there are gas and work.
+//!
+//! **`groups.gas`.** Gas stands for time, so a wave counts as its costliest group and 50,000 more. Each group
+//! costs 50,000, and pays for its own instances, with 24 MiB in place of 192. So neither limits nor one
+//! cell's gas depend on the width.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,7 @@
 //! Signs an order. That reads the network file, and reaches no node.
+//!
+//! **`orders.one-per-number`.** A key signs no second order of one number, unless its holder adds
+//! `--instead-of`.
 
 use std::path::Path;
 

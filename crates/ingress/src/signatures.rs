@@ -1,4 +1,8 @@
 //! Checks the signatures of calls and their passes, many at once.
+//!
+//! **`passes.remembered`.** A node remembers up to 65,536 good passes, whole, and does not check their
+//! signatures again, in its clients' calls or in batches. In a batch, a pass leaves out its issuer and its
+//! times if they are those of the pass before it.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 

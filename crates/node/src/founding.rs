@@ -1,4 +1,4 @@
-//! Rule `start.founding`. The file that lets a node begin its subnet's chain, once.
+//! **`start.founding`.** The file that lets a node begin its subnet's chain, once.
 //!
 //! Whoever makes a node's identity writes a permit beside it. Using the permit renames it, so no setting, flag or command that is left
 //! in place can found the network again, and a copy that is put back is known.

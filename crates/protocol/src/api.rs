@@ -1,4 +1,7 @@
 //! What clients and replicas say to each other. A frame is a Borsh `Vec` of [`Request`]s or of [`Response`]s.
+//!
+//! **`api.new-rejections`.** A kind of rejection that a later release adds has no fields. A client that does
+//! not know it treats it as not lasting, and asks another source.
 
 use std::time::Duration;
 

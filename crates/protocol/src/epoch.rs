@@ -1,7 +1,19 @@
-//! How a subnet changes its members, its shares or its protocol version. docs/design/protocol.md has the rules, under "Epochs".
+//! How a subnet changes its members, its shares or its protocol version. See docs/design/epochs.md.
 //!
 //! The governors' order leaves a [`PendingChange`] in the subnet's state. An [`Activation`] turns that into the next
 //! [`EpochConfig`]. The subnet then ends its epoch at a *last block*, whose certificate makes an [`EpochChange`].
+//!
+//! **`epoch.named`.** Members keep their keys when others are replaced, and the heights above a last block
+//! are used twice. So each of the things below names its epoch, and every Ed25519 signature on it covers
+//! that. Headers, certificates and calls name no epoch.
+//!
+//! | What | If it is of another epoch |
+//! |---|---|
+//! | a message of consensus, for its votes, quorums and reports; a share of a header | it is dropped |
+//! | a block. A skip block has its parent's epoch, and a block from before protocol version 10 has epoch 0 | it gets no vote. Two blocks of different epochs prove no equivocation |
+//! | a batch | it is dropped, and a block that names it gets no vote |
+//! | an endorsement | a maker does not take its slice |
+//! | a record of the log | an earlier epoch's mark or quorum is ignored. With a later epoch's, the node does not start |
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,16 @@
-//! Rule `peers.budget`. How much each peer may make this node do. It covers every kind of message, and what a link does between messages.
+//! **`peers.budget`.** How much each peer may make this node do. It covers every kind of message, and what a link does between messages.
+//!
+//! Each peer has a budget of 100 ms of work a second. Each of its messages is priced by its bytes and its
+//! signatures. So are its handshakes, and any reads of its link that complete no message.
+//!
+//! - A peer that has used up its budget is not read from, nor is its handshake answered, until it has earned
+//!   more. After 2 s over its budget its connection is closed, which drops what waits there.
+//! - A peer is not read from for 2 s after a message that cannot be decoded.
+//! - Beneath TLS, a link fails once 2 KiB of its records have held no data, or its handshake has taken 32
+//!   reads. That peer is then neither read nor dialled for 2 s.
+//! - A dial waits for the peer's budget, and is charged to it even if the handshake fails.
+//! - Each peer gets at most 500 answers a second, and 8 MB besides pieces of snapshots. Those pieces take
+//!   about half of the budget that the peer has for this node.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,7 @@
 //! Opens a block for routing, and closes it. Each part of the work between has a folder, with that part's state and methods.
+//!
+//! *Running time* follows block time, but a block adds at most 2 s, and one with an empty payload adds
+//! nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

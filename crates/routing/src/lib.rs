@@ -2,7 +2,7 @@
 //!
 //! A [`Router`] lasts from block to block, and remembers only what it could read again from the state. For
 //! each finalized block it opens a [`BlockContext`], from which execution takes messages and to which it gives
-//! what they send. Comments cite the rules of `docs/design/routing.md`.
+//! what they send. See `docs/design/routing.md` and `docs/design/quotas.md`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

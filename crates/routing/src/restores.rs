@@ -1,4 +1,9 @@
-//! Rule `restore.suspected`. Tells whether the chain may have lost blocks, which its state alone cannot show.
+//! **`restore.suspected`.** Tells whether the chain may have lost blocks, which its state alone cannot show.
+//!
+//! A block names the height since which its maker's data folder has followed the chain. A restore is
+//! suspected from a block whose named height is above the height at which the last suspicion ended, until a
+//! block whose named height is not. So a new disk or a liar causes suspicion until another maker's block, and
+//! a restore of all nodes causes it until `end_restore`.
 
 use tess_protocol::{Block, Height, Incarnation, keys};
 

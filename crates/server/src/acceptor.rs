@@ -1,13 +1,23 @@
 //! One port that is served by several threads: when a dial is accepted, and which thread gets it.
 //!
-//! Rule `clients.threads`. All connections of an address are on one thread, so the limits that each thread keeps by address
-//! are those of the whole process, and need no lock. An address gets a second thread only when its first is full, and
-//! reserved addresses and HTTP proxies are spread over all. A header of the PROXY protocol is read before the thread is chosen.
+//! **`clients.threads`.** A gateway gives each of its threads, or workers, an equal part of its places and of
+//! its buffers. All connections of an address are on one thread. So the limits that each thread keeps by
+//! address are those of the whole process, and need no lock. An address gets a second thread only when its
+//! first is full.
 //!
-//! Rule `clients.admission`. A dial that is accepted and never served costs a tenth of a handshake, and a waiting crowd
-//! makes ever more of them. So nothing is accepted while every thread that takes newcomers has enough handshakes to do, and the kernel drops
-//! what its backlog cannot hold. That backlog knows no fairness, so it is addresses that are counted, and not dials: however
-//! many one address makes, they are taken out of the others' way, and wait in its own account.
+//! Reserved addresses and HTTP proxies are spread over all threads. The clients of an HTTP proxy stay where
+//! its connections are, so one of them can have a share of each thread's time, places and buffers. A header
+//! of the PROXY protocol is read before the thread is chosen. All other limits are on the main thread.
+//!
+//! **`clients.admission`.** A dial that is accepted and never served costs a tenth of a handshake, and a
+//! waiting crowd makes ever more of them. So a gateway accepts no dial while each thread that takes newcomers
+//! has 64 addresses that wait for a handshake. Only one worker for each core takes newcomers at a time. The
+//! kernel's backlog then shrinks to what was accepted in the last 0.4 s, and the kernel drops what that
+//! cannot hold.
+//!
+//! That backlog knows no fairness, so no one stranger may be able to cause this. Silent sockets therefore do
+//! not count, and an address counts once. However many dials one address makes, they are taken out of the
+//! others' way, and wait in its own account.
 
 use std::cell::Cell;
 use std::collections::VecDeque;

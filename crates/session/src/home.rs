@@ -10,6 +10,17 @@
 //! ```
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
+//!
+//! **`nonce.reserved`.** While a subnet is silent, a restore looks like an outage, so a call that the subnet
+//! has lost still reads as pending. That stays true as long as nothing takes its nonce: it gets its verdict
+//! when it is sent again.
+//!
+//! So no command of `tess` signs or resends another call with the nonce of one that its folder notes as
+//! pending. The command names that call, which the user must resend, or give up with `tess resend NAME
+//! --discard`. It never resends that call by itself, since another subnet may have kept its effects.
+//!
+//! A call of unknown outcome has no such claim. The next call takes its nonce if that is unused, so that a
+//! retry runs only once.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};

@@ -8,7 +8,7 @@
 //! - `signer.rs` holds the keys, demands the proofs, and signs a vote only once its mark is on disk.
 //! - `proof.rs` and `committee.rs` make those proofs, which only a check of signatures or hashes can do.
 //!
-//! Comments cite the rules of `docs/design/protocol.md`.
+//! `docs/design/safety.md` states the rules, and proves them safe.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 

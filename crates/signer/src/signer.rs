@@ -1,4 +1,10 @@
 //! The keys, and the only code that uses them.
+//!
+//! **`start.unreadable`.** A node that could not read part of its disk at its start does not count itself in
+//! `start.ask-marks`, and reports to no peer until it serves again. Reads can fail on any number of nodes at
+//! once, and this lets at most f of them go on without what they have saved. Where f is 0, the reports of all
+//! the other nodes are enough, if there are any. But if those have restarted too, they need this node's
+//! report, and so all wait.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

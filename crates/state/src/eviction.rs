@@ -6,6 +6,22 @@
 //!
 //! A page is evicted whole. The nodes that a checkpoint has written inside a twig leave memory with its top. A branch is evicted
 //! only when the pages and twigs below them are cold. Those of them that another version shares stay with that.
+//!
+//! **`state.memory`.** Saved nodes are evicted to keep to the memory budget, of which the index takes up to
+//! three quarters. Unsaved nodes cannot be evicted, and their amount depends on the load and the round. So a
+//! *write buffer* of them lies outside the budget: a quarter of it, up to 192 MiB.
+//!
+//! - Each unsaved node also keeps the rest of its page in memory. So unsaved nodes also count as over the
+//!   budget once the cache has passed it by half, or by 128 MiB and a sixteenth, if they take a quarter of
+//!   what the index leaves.
+//! - Rows that were used once go first, unless they were evicted lately. See journal/eviction.md.
+//! - A prefetched row is reserved until its block uses it, for at most 16 heights. Such rows may take 128 MiB
+//!   beyond the budget and all else that cannot be evicted.
+//! - During a block, what clients read is kept only up to a sixteenth beyond the budget.
+//! - Reads that wait for the disk keep what they have found from being freed, and about a sixteenth of the
+//!   budget more. `tess_state_cache_bytes` includes that.
+//! - Vacant memory beyond a 32nd of the cache goes back to the system. It does so at once if the two pass the
+//!   budget and the write buffer, and otherwise within 1,024 heights.
 
 mod queues;
 

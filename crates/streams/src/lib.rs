@@ -11,7 +11,7 @@
 //! A subnet with many busy streams shares them out between all its nodes, the *carriers*, whose batches any maker names.
 //!
 //! Routing takes slices only in order and only once, so nothing here but the check of endorsements and witnesses bears
-//! on safety. Comments cite the rules of `docs/design/replica.md`.
+//! on safety. `docs/design/streams.md` says why a stream moves.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![warn(missing_docs)]

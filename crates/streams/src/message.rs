@@ -1,4 +1,18 @@
 //! What nodes of different subnets say to each other.
+//!
+//! **`streams.bounds`.** These are all that a node of another subnet can cause. Any other kind of message
+//! from it is dropped.
+//!
+//! | It sends | Bound |
+//! |---|---|
+//! | anything | A message may be no larger than a certified slice, or the link is closed. Reading what was not asked for may take 2 ms a second, or 26 ms ÷ n if its subnet has under four nodes, at `peers.budget`'s prices, and past that the node is not read from |
+//! | a certified slice | Without credit it is dropped unread. A node holds under 1.5 MiB from each node that it asks. One that sends a false or useless slice gets no more credit in that turn |
+//! | a request | One proof at a time is made for it. What it has been sent before is sent again at 256 KiB a second, counting 16 KiB extra for each proof |
+//! | a probe | One a second is answered, and only a partner's or the searched node's. Another's causes a search, which is one request in 2 s |
+//! | a watch | Only its latest is kept, and the answer is nine bytes |
+//! | a request for previews | Two are kept, for at most 255 ms. Each executed block brings it one signature, and at most 32 KiB of that block's slices. Four are passed on with one vote, and four are kept of those that one peer has passed on |
+//! | a preview or a signature | Only each node's latest is held, and only in a turn that asked for it. A preview counts only from a node that is asked, up to 32 KiB |
+//! | an announcement | It counts only in answer to a watch. A false one keeps this subnet making empty blocks at the busy pace |
 
 use std::ops::Range;
 use std::time::Duration;

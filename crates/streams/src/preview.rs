@@ -1,7 +1,17 @@
-//! Rule `streams.preview`. A maker about to make its block collects the newest endorsement itself.
+//! **`streams.preview`.** A maker about to make its block collects the newest endorsement itself.
 //!
 //! An endorsement takes one trip to form at the source and another to reach the maker. Signatures that are sent straight
 //! to the maker take one. This only adds to what credit brings, so whatever is lost or false here costs only that trip.
+//!
+//! Two rounds ahead, a maker asks for *previews* of the blocks that the source will execute between two trips
+//! and one trip before its own block is due. It adds a margin that follows the deviation of its round trip.
+//! Its partner passes that request on to its peers with its next vote. Each node sends its signature on such
+//! a block straight to the maker, and the partner sends the block's slices too. The maker joins n - f
+//! signatures into an endorsement.
+//!
+//! Previews use no credit, and nobody is blamed for them, since the same slices follow under
+//! `streams.credit`. They cost each node about half a write a round for each stream. So a maker asks for none
+//! while over 8 streams are busy, or while the pace is over 80 ms or under a round trip.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,4 +1,14 @@
-//! Rule `streams.search`. Finding a node of another subnet that can be reached, when the links to the partners are cut.
+//! **`streams.search`.** Finding a node of another subnet that can be reached, when the links to the partners are cut.
+//!
+//! From its second probe without an acknowledgement, a node also probes one more node of the other subnet,
+//! each in turn. That starts a *search*, and so does a probe from a node that is not its partner. The node
+//! asks every other node of that subnet in turn, until either stream moves, and withdraws the credit of each
+//! that it leaves.
+//!
+//! Each has 2 s, and 2 s more in each later pass, up to 8 s. It has 8 s at once if a partner's probes arrive,
+//! since the link may only be thin, or if it or a partner answers. An answer may be false, so it never ends
+//! the search. The node that answers is asked and probed beside the partner, until a partner answers again.
+//! So one working link between honest nodes is enough.
 
 use tess_protocol::{NodeIndex, Time};
 

@@ -1,4 +1,15 @@
 //! The sending end of this subnet's streams.
+//!
+//! **`streams.credit`.** A node sends a certified slice only in answer to a *request*. The request names the
+//! first slice wanted, and grants credit for up to three answers: what there is now, and then each new
+//! block's slices. Credit does not lapse, so an idle stream costs nothing.
+//!
+//! A node renews spent credit only when it expects to make a block soon. If the last slice was over 16 KiB,
+//! it must also rank first for that block, unless the subnet is idle. That is because a first maker who seems
+//! late is usually still sending a large block.
+//!
+//! An acknowledgement travels with the slices of the opposite stream, or alone once that has been quiet for
+//! 400 ms.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,4 +1,32 @@
 //! The stream from one other subnet, and the choice of which of its nodes to ask.
+//!
+//! **`streams.partners`.** Node i always asks its *partner*, node i of the other subnet. Between subnets of
+//! different sizes, partners are the nodes whose indices are equal modulo the smaller size.
+//!
+//! A node *fails* if it sends a false slice. It also fails if a slice that it owes comes through another
+//! maker, and is executed three or more heights after the node was asked. An announcement (`streams.watches`)
+//! cancels that debt, unless a batch had already shown the slice to exist when it was asked for. So an honest
+//! node that lags behind its subnet can fail too.
+//!
+//! While its partner is a suspect, a node also asks a *backup*: the first of f fixed nodes that is not a
+//! suspect. The partner is never given up, so liars cannot draw all requests to themselves.
+//!
+//! **`streams.probes`.** A request can be lost, or its receiver can restart. So a node whose subnet has
+//! unacknowledged slices sends its partner a *probe* and a new request: once after it starts, and then
+//! whenever 2 seconds pass without an acknowledgement. The partner answers a probe with a request. Nothing is
+//! sent again merely because it is slow.
+//!
+//! **`streams.watches`.** A node that is not about to make a block has no use for slices. But it must know
+//! whether there are any, because the makers ahead of it may be liars who take none. So when the subnet's
+//! newest block is empty and executed, a node that has neither credit nor slices sends a *watch*, which names
+//! the next slice. The other end *announces* that slice once it has it. That counts as work under
+//! `making.opens`, until the chain takes the slice or the node has had a turn.
+//!
+//! A watch also withdraws credit. A node sends one at the end of its turn if the slices are over 16 KiB,
+//! since later answers would be wasted.
+//!
+//! Each certified slice also shows how many slices its source has sent. So every node that has checked a
+//! block knows whether the stream goes on after it, whatever its partner says, and that too counts as work.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

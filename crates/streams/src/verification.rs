@@ -2,6 +2,18 @@
 //!
 //! A maker's own batch is checked whole by each voter. A carrier's is checked in two parts: each voter sees that it names the right
 //! keys ([`has_current_keys`]), and f + 1 nodes check the signatures under those keys ([`add_carried_signatures`]).
+//!
+//! **`epoch.slices`.** A stream slice is checked only with its subnet's newest keys. A block with a slice of
+//! any other epoch waits for f + 1 votes, since one of those voters has checked it. So a replay needs no
+//! other subnet's old keys.
+//!
+//! A carrier's slices are checked after the vote, under the keys that their batch names. So a block also
+//! waits for f + 1 votes unless those are the newest keys of a quorum of each source, and no maker names such
+//! a batch.
+//!
+//! A node serves no slice of its own epoch once it can prove that epoch's end. It drops a slice of a retired
+//! epoch without blaming the sender. It counts that subnet's newcomers as failed under `streams.partners`,
+//! since they have yet to fetch the state.
 
 use tess_crypto::{PublicKey, SignatureBatch};
 use tess_protocol::{Batch, CertifiedSlice, Endorsement, Network, NetworkId, SubnetId};

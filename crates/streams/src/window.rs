@@ -1,4 +1,17 @@
-//! Rule `streams.window`. A congestion window for the slices in this node's blocks.
+//! **`streams.window`.** A congestion window for the slices in this node's blocks.
+//!
+//! A maker alone sends its slices to every peer, and loses its round if that takes too long. So each node has
+//! a window, of 80 KiB at first.
+//!
+//! - When a block of this node's that left slices out is executed, the window doubles, or grows by half while
+//!   it is under 80 KiB. It stops at 384 KiB, which reaches 12 peers within a rank delay at 480 Mbit/s.
+//! - When a block that carried over 32 KiB loses, the window becomes half of what that carried, and at least
+//!   32 KiB.
+//! - What is over 80 KiB lasts only while it is used. It lapses once no block has taken a slice for 2 s. A
+//!   block of this node's that left nothing out takes a quarter off, down to twice what it carried.
+//!
+//! A slice that does not fit waits for another maker, or for the window to grow. So calls go on even where a
+//! single slice loses its round.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,5 +1,9 @@
-// Rule `sources.added-subnets` of docs/design/client-policy.md: learning the subnets that the governors have added since the
+// **`sources.added-subnets`.** Learning the subnets that the governors have added since the
 // network file was made.
+//
+// For a subnet that the network file lacks, the client takes the key and members from the first known subnet
+// that certifies them. It never replaces a key. It also tries the file's `other_addresses` for each seat,
+// until it knows that the seat has changed hands.
 
 import { Reader } from "./borsh.ts";
 import { toHex } from "./bytes.ts";

@@ -1,4 +1,12 @@
-// Rule `calls.one-record` of docs/design/client-policy.md: all that a client knows of each signed call that has not ended.
+// **`calls.one-record`.** All that a client knows of each signed call that has not ended.
+//
+// The client keeps a record in memory of each call that it has signed, until the call ends. The store is a
+// copy for other tabs and later visits. It can add to the records, and never takes a call or an `Accepted`
+// from them. A call that another key signed changes no nonce.
+//
+// **`end.untold`.** A call that was given up may get its last verdict when a later one sends it. The
+// TypeScript client then keeps it in the store for `resume` or `resend`, and a Rust client keeps its receipt
+// for `take_late_receipts`. Each keeps the last 128.
 
 import { fromHex, toHex } from "./bytes.ts";
 import { copyOfCall, parseCall, type Call } from "./call.ts";

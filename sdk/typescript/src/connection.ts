@@ -1,4 +1,11 @@
 // One WebSocket to one source.
+//
+// **`socket.one`.** All requests share one WebSocket to `/v1/socket`, which is opened for the first. Each is
+// sent at once, a read as `Query`. An idle client sends no pings. A read of up to 512 bytes that causes a
+// dial, while no connection is open, also goes in the URL (`socket.early-read`).
+//
+// **`work.responses`.** A source that sends more than four responses for each request, besides subscriptions'
+// updates, is disconnected.
 
 import { toHex } from "./bytes.ts";
 import { dialPenalties } from "./dial-penalty.ts";

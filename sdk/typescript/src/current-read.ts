@@ -1,4 +1,16 @@
-// Rule `reads.never-overtaken` of docs/design/client-policy.md: a long read is never given below a height that its user has seen.
+// **`reads.never-overtaken`.** A long read is never given below a height that its user has seen.
+//
+// `fresh.floor` is checked again when the last page of a long read has come, and an overtaken read is never
+// given to the application. The read's own tries do not count as seen. A cursor's later pages are older by
+// design.
+//
+// 1. If the user has seen a newer height, or the read's own is over 5 s old, the client reads the cell's row,
+//    for up to 5 s. If `paging.carry-on` shows the store to be unchanged, the entries are given with the new
+//    height. Otherwise a read that is only old is marked as stale.
+// 2. An overtaken read is made again until its wait ends, and then fails.
+// 3. So that a busy user cannot starve it, a read whose try took under 4 s gets *priority* once, for up to
+//    4 s. The user's new calls and reads to that subnet wait meanwhile, and its subscriptions there give no
+//    update.
 
 import { Unanswered } from "./errors.ts";
 import { run } from "./hedging.ts";

@@ -1,6 +1,10 @@
-// Rule `dials.firefox` of docs/design/client-policy.md. Firefox delays a WebSocket to an address at which the last ones failed. The
+// **`dials.firefox`.** Firefox delays a WebSocket to an address at which the last ones failed. The
 // delay starts under 0.4 s and grows by half with each failure, up to 60 s, so after an outage it would outlast the outage.
 // Plain requests have none.
+//
+// So in Firefox, after three failures in a row, a dial begins with a plain `HEAD` request, and opens the
+// socket only if the source answers that. A page's `connect-src` should allow both. If it allows only
+// sockets, the client still tries those each minute.
 
 /** Firefox's delay is then at most 0.9 s. */
 const FAILURES_MAX = 3;

@@ -1,4 +1,9 @@
-// Rule `dials.budget` of docs/design/client-policy.md: how often a client may try to open a connection.
+// **`dials.budget`.** How often a client may try to open a connection.
+//
+// Every dial counts. Three are free, and after them each waits 3 to 3.5 s, drawn at random. That is the
+// slowest pace that still gives an answer within 5 s of a partition's end. Every 30 s without a dial earns
+// one back. So does the client's first dial to a source, if that rejects the request for any reason but
+// `Overloaded`.
 
 const EARNED_BACK_MS = 30_000;
 /** The longest gap leaves time for an answer within 5 s of a partition's end. */

@@ -1,4 +1,4 @@
-// Rule `sources.members` of docs/design/client-policy.md: reading a subnet's present epoch, though any number of leavers may lie.
+// Rule `sources.members`: reading a subnet's present epoch, though any number of leavers may lie.
 
 import { Connection } from "./connection.ts";
 import { Invalid, Unanswered } from "./errors.ts";

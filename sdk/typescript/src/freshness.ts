@@ -1,4 +1,19 @@
-// Whether a proof is recent. The rules are those of docs/design/client-policy.md.
+// Whether a proof is recent. See docs/design/client-policy.md.
+//
+// **`fresh.estimate`.** For each subnet the client keeps an *estimate* of the present block time, as an
+// offset from its monotonic clock. It starts from a *trusted time*, such as that of the shop which serves the
+// network file, or else by `fresh.asked`. Any later verified certificate raises it.
+//
+// **`fresh.window`.** A proof is *fresh* if its block time is at most 2 s before the estimate, taken when the
+// read was made or the update arrived. A fresh proof is accepted at once. An idle subnet certifies every
+// 1.5 s, so it passes.
+//
+// **`fresh.sleep`.** Sleep may stop the monotonic clock. If it and the date drift over 1 s apart, the client
+// drops its estimates and its trusted time.
+//
+// **`fresh.clock`.** The time that the TypeScript client gives its application is the later of the trusted
+// time and every certified time, each counted on by the monotonic clock. So a change of the date does not
+// move it, and the first proof after sleep puts it right. `checkedTimeMs` waits for that.
 
 import type { Stamp } from "./proof.ts";
 

@@ -1,5 +1,31 @@
 // Getting one good answer from sources that may be dead, silent or lying.
-// The rules are those of docs/design/client-policy.md.
+// See docs/design/client-policy.md.
+//
+// All times are on a monotonic clock. A wait that is *jittered* is drawn from 50% to 150% of its figure.
+//
+// **`hedge.next`.** An overdue request is *hedged*: the same bytes go to the next source. It stays where it
+// already waits, and the first acceptable answer wins. The next source is the first of those below. All but
+// the first need a dial under `dials.budget`, and room under `dials.turn`.
+//
+// 1. One with a connection, to which the request has not been.
+// 2. One whose connection is dead, but has given good answers.
+// 3. The first in the list that has not had the request on a live connection for a whole turn, and has not
+//    rejected it.
+// 4. One whose connection is dead.
+// 5. After 30 s without a dial, one that has rejected it.
+//
+// **`hedge.first`.** If the first source has answered that kind of request before, and has given no old proof
+// since, the request goes to a third source only when the second is overdue too. Otherwise the *first hedge*
+// goes to the third as well, 80 ms later. After that the request looks for the next source twice a second and
+// at each rejection, and goes to every connection that opens.
+//
+// **`hedge.rounds`.** Later *rounds* follow after 1, 2, 4 and then every 8 s, jittered. Each sends the
+// request again to one of the open connections that have rejected it, in turn, and from the third round on to
+// all those at which it waits.
+//
+// **`hedge.failed`.** A rejection, a proof that is not fresh, or a broken connection brings the next step of
+// `hedge.first` forward. A source that sent a false proof or malformed bytes is disconnected. A request that
+// every source has rejected is sent again within 2 s, jittered, or after 5 s if the subnet has stalled.
 
 import { jittered } from "./dials.ts";
 import { Invalid } from "./errors.ts";

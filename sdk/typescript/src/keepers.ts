@@ -1,4 +1,5 @@
-// Rule `paging.keeper` of docs/design/client-policy.md.
+// **`paging.keeper`.** A cursor's page goes first to the source that gave the page before. If that has no
+// connection, the TypeScript client dials it once, without waiting for `dials.budget`.
 
 import { areOfOtherChains, type Stamp } from "./proof.ts";
 import type { Source } from "./sources.ts";

@@ -1,4 +1,34 @@
-// How long a source may be silent, and how large a page may be. The rules are those of docs/design/client-policy.md.
+// How long a source may be silent, and how large a page may be. See docs/design/client-policy.md.
+//
+// **`limits.overdue`.** A request is *overdue* when its source has been silent for too long. An answer that
+// has arrived and is still being verified is not silence, for up to 1.5 s.
+//
+// | Waiting for | ms | Counted from |
+// |---|---|---|
+// | a connection to open | 200 | its dial |
+// | a read, or a subscription's first update | 160 | when it was written to an open connection |
+// | a page of a retained height | 1,000 | the same |
+// | a call's first verdict | 350 | the same |
+// | a call's last verdict | 1,000 | a verified `Accepted` |
+// | a subscription's next update | 2,500 | the last one that was fresh |
+//
+// A slow source must not be able to buy itself time, so the limits grow only by the rules below.
+//
+// **`limits.distance`.** The application gives the round trip to a server that it trusts; the storefront
+// times its own page. Three times its excess over 30 ms is added to every limit.
+//
+// **`limits.slowness`.** When a request is answered, or a connection opens, while another source is still
+// awaited, the limit for its kind becomes 1.5 times the shorter wait. The excess over the table is the *lag*,
+// of at most 4 s. The lag of a connection or a read counts for every kind. An answer from one source alone
+// can only lower the lag of its kind, and that of a connection.
+//
+// **`limits.own-delay`.** If a request has no connection, and its timer fires 15 ms late or more, the client
+// itself is slow. The request then dials nothing for 12 times that lateness, within its first 4 s.
+//
+// **`limits.bytes`.** Every range is asked for with a limit of bytes, which starts at 16 KiB. Each answer of
+// at least that size measures the link's rate, and the limit becomes the power of two that takes up to
+// 300 ms, from 16 to 128 KiB, rising at most fourfold. The time for such a page is added to the limits for
+// reads. A page is not overdue while other large answers are arriving, for up to 4 s.
 
 /** Rule `limits.overdue`. These suit a round trip of 30 ms. */
 const SILENCE_MS = { connect: 200, read: 160, page: 1000, call: 350, accepted: 1000, update: 2500 };

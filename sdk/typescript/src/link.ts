@@ -1,4 +1,12 @@
-// One connection, the requests that wait on it, and what the client has learned there. The rules are those of docs/design/client-policy.md.
+// One connection, the requests that wait on it, and what the client has learned there. See docs/design/client-policy.md.
+//
+// **`socket.pings`.** TCP may take minutes to notice a partition's end. So a request that has had its first
+// hedge *pings* a connection that has been silent for 3 s, or for 1 s if it has never spoken. A dial that was
+// not free begins with a ping. A ping is a `Query` for subnet 65535, which any source refuses at once.
+//
+// An open connection is *alive* unless that answer takes over 1.5 s, plus the limit for opening. In
+// TypeScript, every 8 kB of waiting requests add a second. A connection that is not alive is *dead* if it has
+// never spoken, or has been silent for a turn. So is a dial that has not opened in a turn.
 
 import { toHex } from "./bytes.ts";
 import type { Connection } from "./connection.ts";

@@ -1,4 +1,8 @@
-// A read of several pages, which only the source of its first page can finish. Rule `paging.rival` of docs/design/client-policy.md.
+// A read of several pages, which only the source of its first page can finish. Rule `paging.rival`.
+//
+// **`paging.rival`.** A source can send each page of a long read just in time, and refuse the last. So after
+// 2 s a *rival* read starts at another source, if `dials.budget` allows. If in 2 s it reads over twice as
+// much as the first, both go on. Otherwise it is dropped, and the next rival waits 2 s longer.
 
 import { jittered } from "./dials.ts";
 import { CursorExpired, Unanswered } from "./errors.ts";

@@ -1,4 +1,12 @@
-// Rule `nonce.lost` of docs/design/client-policy.md: calling a cell again after a restore has made it forget nonces.
+// **`nonce.lost`.** Calling a cell again after a restore has made it forget nonces.
+//
+// A subnet that is restored from a backup forgets nonces. So when a call has waited about 3 s, the client
+// reads its nonce, at any height. If the state lacks nonces which are proved to have been used, the client
+// uses them up again with calls that fail, one first and then many at once. An accepted call that has no
+// verdict takes its own nonce again.
+//
+// Pools do the same, so `tess resend` may also send their folder's earlier pending calls to that cell. See
+// journal/clients-after-a-restore.md.
 
 import { onAbort } from "./aborts.ts";
 import { Reader } from "./borsh.ts";

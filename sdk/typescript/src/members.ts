@@ -1,4 +1,16 @@
-// Rule `sources.members` of docs/design/client-policy.md: following a subnet's members as the governors replace them.
+// **`sources.members`.** Following a subnet's members as the governors replace them.
+//
+// While replicas answer it, the client reads their subnet's present members from the directory every minute,
+// or every 10 s if one has failed. A newcomer's address takes the place of its seat's. A member of the
+// network file whose address differs in the directory is tried at both, in turn.
+//
+// Any number of leavers may lie, so the Rust client needs a fresh proof of the members (`fresh.asked`). If it
+// gets none, it asks every replica that it knows, and asks a leaver for the members at its last height.
+//
+// The TypeScript client asks each replica or leaver in turn if that read fails, if the client has no
+// estimate, or if the estimate or the device's date makes the read over a minute old. It does so at most once
+// in ten minutes, or every 10 s while a small network gives no answer. If a larger network gives none, these
+// dials wait for `dials.budget`.
 
 import { Reader } from "./borsh.ts";
 import { toHex } from "./bytes.ts";

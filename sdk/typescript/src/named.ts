@@ -1,4 +1,7 @@
 // From the name of a family's member to its cell.
+//
+// **`fresh.names`.** `named` cannot mark its result as stale, so both a member and "there is none" take a
+// fresh proof.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { firstFound, hasSubnet, readRows } from "./added-subnets.ts";

@@ -1,4 +1,12 @@
 // Proofs, and the check of their certificates.
+//
+// **`work.proofs`.** A proof is looked at only if a request waits for it at that source. Its certificate is
+// checked before its witness is hashed. A request has one proof of each source checked at a time, and none
+// after a false one. Hashing gives way every 30 ms, and stops when no request wants the proof any more.
+//
+// **`fresh.in-order`.** Proofs that arrive together are judged one at a time, and the application is given
+// each answer before the next is judged. Otherwise a busy user's reads could overtake every update. In Rust,
+// where other threads read meanwhile, a read stands in for an overtaken update.
 
 import { Reader } from "./borsh.ts";
 import { equal, join, toHex } from "./bytes.ts";

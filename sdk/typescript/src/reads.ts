@@ -1,4 +1,19 @@
-// Reads and subscriptions: which proofs are accepted. The rules are those of docs/design/client-policy.md.
+// Reads and subscriptions: which proofs are accepted. See docs/design/client-policy.md.
+//
+// **`fresh.floor`.** A read or an update is never accepted below the newest height that this user has seen of
+// that subnet, in any proof, even that of an `Accepted`. If a newer height overtook it on the way, the read
+// or subscription is sent to the same source again. An update is compared once more just before it is given.
+//
+// A client that shares its store keeps that height in memory too. The TypeScript client shows neither a read
+// nor an update until its store has taken the height.
+//
+// **`fresh.stale`.** A proof that is not fresh makes the client hedge. If every source that it can ask has
+// answered, or the first round has begun, and nothing is fresh, it returns the newest answer *marked as
+// stale*. The application must not show that as the present state. A subscription goes on looking for a fresh
+// source.
+//
+// **`fresh.silence`.** Silence proves nothing. After 5 s without a whole update, a subscription's last state
+// is given again, marked as stale.
 
 import { CursorExpired, Invalid, Unanswered } from "./errors.ts";
 import type { Freshness } from "./freshness.ts";

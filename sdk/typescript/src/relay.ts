@@ -1,5 +1,9 @@
-// Rule `reads.relayed` of docs/design/client-policy.md. A proof needs no trust in whoever carries it, so a web server or a cache can give
+// **`reads.relayed`.** A proof needs no trust in whoever carries it, so a web server or a cache can give
 // one proof to any number of users, who then need no connection to the network.
+//
+// In TypeScript, a server may fetch one proof with `prove`, and give it to any number of users, who need no
+// connection to read it with `readRelayed`. It is verified and marked as stale like any other, and refused
+// under `fresh.floor` and `fresh.kept-call`.
 
 import { Reader, sized } from "./borsh.ts";
 import { join } from "./bytes.ts";

@@ -1,4 +1,13 @@
-// Rule `paging.carry-on` of docs/design/client-policy.md: whether a later state is of the same chain as an earlier one, whatever the clocks said.
+// **`paging.carry-on`.** Whether a later state is of the same chain as an earlier one, whatever the clocks said.
+//
+// A cell's store never changes while its `seq` stands still. So a rival, or a read that has lost its height,
+// *carries on* from the furthest page so far, if all its ranges are in the store.
+//
+// A read's second page shows which incarnation made its last block. The new read's first page shows the
+// cell's row, how far that maker has got, and the chain's time gaps. The new read starts from the beginning
+// if `seq` has moved, that incarnation has ended, the earlier height lies in a gap, or over 60 s of block
+// time lie between the two heights. All later reads then do so too. So no read joins anything across a
+// restore, whatever the clocks said.
 
 import { Reader } from "./borsh.ts";
 import { equal, join } from "./bytes.ts";

@@ -1,4 +1,21 @@
-// The order in which a client tries gateways and replicas. The rules are those of docs/design/client-policy.md.
+// The order in which a client tries gateways and replicas. See docs/design/client-policy.md.
+//
+// **`sources.primary`.** The client shuffles the list of gateways once, and each subnet's replicas likewise.
+// A source that wins a hedge moves to the front of its list, and one that loses or is disconnected moves to
+// the end. The *primary*, which gets every new request, is the first source that has an open connection.
+// Gateways come before replicas, except for 30 s after a replica has won.
+//
+// A source that wins a read late gives its place to another that is open, and so a buyer leaves a slow
+// gateway. A subscription moves to the primary after its next update.
+//
+// **`sources.small`.** A network that lists fewer than three gateways is small, so its replicas are ordinary
+// sources, after the gateways. There, "three" in `sources.three`, `dials.budget` and `hedge.first` is 2f + 1
+// for each subnet, if that is more. "Two" in `dials.two` is one less than that.
+//
+// **`end.timeout`.** Unless the application gives a limit, a request waits for 30 s, and 3.5 s more for each
+// listed gateway beyond three. That is enough to give each its turn. A call has that long for its nonce
+// (`nonce.read`), for its store, for its first verdict, and for its last. A read that checks a rejection at
+// the end of the wait has 2 s more.
 
 import type { Tier } from "./dials.ts";
 import { Members, type ReadEpoch } from "./members.ts";

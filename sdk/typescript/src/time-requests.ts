@@ -1,4 +1,26 @@
-// Rules `fresh.asked` and `fresh.ask-again` of docs/design/client-policy.md: asking a subnet for a certificate that cannot be older than the request.
+// Rules `fresh.asked` and `fresh.ask-again`: asking a subnet for a certificate that cannot be older than the request.
+//
+// **`fresh.asked`.** A client without an estimate asks for the time with its first read or subscription of a
+// subnet. That request is hedged like a read, and has a call's limit. Reads wait for it, but calls and their
+// nonces do not. While it reads, the client asks anew every ten minutes.
+//
+// The answer's height raises `fresh.floor`. Its block time counts from when the salt was drawn, so a source
+// that holds the answer back only makes states look older. The client keeps the lower of that time and its
+// former estimate, even a trusted one, unless the answer shows the former to be behind. See
+// journal/time-call.md.
+//
+// **`fresh.ask-again`.** A client that has an estimate asks only after a proof that is not fresh, so a page
+// with the shop's time sends nothing while all is well. It asks only on open connections, has one request
+// under way for each subnet, and draws at most one salt in 10 s, jittered.
+//
+// In TypeScript a time request goes wherever a read waits, and has no hedges or dials of its own. A salt
+// lasts 30 s, and the answer raises `fresh.floor` only if reads waited for it. A read whose wait ends first
+// is marked as stale.
+//
+// **`fresh.kept-call`.** A store may refuse a verdict's height, and the verdict is still told. So a
+// TypeScript client keeps a call in its store until that has the height. One that starts with a kept call
+// asks for the time, and shows nothing of that subnet until the answer has raised `fresh.floor`. If such a
+// call leaves the store before then, a note takes its place.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { equal, join } from "./bytes.ts";

@@ -1,4 +1,49 @@
-// A client's connections: when it dials, whom, and what it closes. The rules are those of docs/design/client-policy.md.
+// A client's connections: when it dials, whom, and what it closes. See docs/design/client-policy.md.
+//
+// **`sources.three`.** A client has at most three connections, open or opening, to gateways and replicas
+// together. Only `sources.members` adds one, for a single read.
+//
+// **`dials.two`.** At most two connections are opening. A client with no open connection *races*: it dials at
+// 0, 200 and 340 ms, and at once after a refusal. The third dial takes the second's place, so the first keeps
+// its place in a busy gateway's queue. The first to open takes every request, and the other is closed. That
+// ends a race only once before each good answer, or liars that open quickly could win for ever.
+//
+// **`dials.mute`.** A handshake that completes shows that there is no partition, and costs a gateway more
+// than any request. So until some source has said anything to the client, and while its newest connection is
+// open, the client waits 10 s longer before it dials a source that has opened before. Three mute gateways
+// then get seven dials in 55 s. If those connections stay dead once the gateways are well, the client may
+// take 14 s to notice.
+//
+// **`dials.turn`.** A slow source cannot be told from one that swallows requests, so each connection has a
+// *turn* of 10 s from its dial or its last good answer. If a dial needs room, the client closes the first of
+// these connections that it has, and otherwise waits:
+//
+// 1. One that is dead (`socket.pings`), or the newest if none is alive.
+// 2. One to another subnet's replica.
+// 3. Once the request has waited for a turn, the oldest that has had its turn or holds no request.
+// 4. The newest, after 3 s, if its dial was free. The request comes back to that source later.
+//
+// **`sources.replicas`.** Replicas are the last resort, because they have room for few clients. A gateway is
+// only *busy* if its dials hang, or it answers `Overloaded` or `Unavailable`. Busy gateways send a request to
+// the replicas only after 2 minutes. It goes sooner in two cases:
+//
+// - Three connections to gateways have failed in a row, and none is left.
+// - It has waited for 20 s on open connections, and fewer than two sources have said that they are busy.
+//
+// One replica is dialled at a time. The gaps between those dials are twice as long, and run beside the gaps
+// for gateways, so that they delay no return to a gateway. A client that is using a replica dials a gateway
+// every 30 s.
+//
+// **`hedge.stalled`.** A source's word can delay a retry, but never the first hedge. `Overloaded` and
+// `Unavailable` keep the request from that source until its next round, and from no other source.
+//
+// When two connected gateways say that a subnet is unavailable, or have only old proofs of it, the subnet has
+// probably *stalled*. Then, or when two have rejected the request itself, the client waits on those
+// connections: the request closes none that is alive until it has waited 20 s. As soon as one of them gives a
+// good answer for that subnet, all overdue requests for it go there.
+//
+// **`hedge.close`.** Once no request is overdue, the client closes all connections but the primary and one
+// spare, which stays for 10 s. A source that lost despite a head start is not kept as the spare.
 
 import { Connection, type ConnectionEvents } from "./connection.ts";
 import { DialBudget, type Tier } from "./dials.ts";

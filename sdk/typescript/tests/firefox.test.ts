@@ -1,4 +1,4 @@
-// Rule `dials.firefox` of docs/design/client-policy.md.
+// Rule `dials.firefox`.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

@@ -259,7 +259,7 @@ impl Observer {
     }
 
     /// Rules `signer.finalize`, `signer.next-round` and `making.turn`. A node that lost its disk is let off only as far as
-    /// `docs/design/protocol.md` says: it may vote for or make a rival to what it has forgotten, but it may never vote to finalize
+    /// `docs/design/safety.md` says: it may vote for or make a rival to what it has forgotten, but it may never vote to finalize
     /// one.
     fn hold_to_promises(&mut self, voter: NodeId, new: Signed) {
         let earlier = self.signed.entry((voter, new.ballot.height)).or_default();

@@ -1,4 +1,4 @@
-//! The manual leads only to files that exist, and has the rules that the code cites.
+//! The manual leads only to files and tests that exist.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -22,7 +22,7 @@ const FOLDERS: [&str; 13] = [
     "testing/drills",
 ];
 
-fn pages() -> impl Iterator<Item = PathBuf> {
+pub(crate) fn pages() -> impl Iterator<Item = PathBuf> {
     let entries = FOLDERS.into_iter().flat_map(|folder| fs::read_dir(root().join(folder)).unwrap());
     entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("md".as_ref()))
 }
@@ -37,20 +37,8 @@ fn sources(path: &Path) -> Vec<String> {
     }
 }
 
-fn code() -> String {
+pub(crate) fn code() -> String {
     ["crates", "gatehouse", "sdk", "testing"].iter().flat_map(|it| sources(&root().join(it))).collect()
-}
-
-#[test]
-fn every_rule_that_the_code_cites_is_in_the_manual() {
-    let manual: String = pages().map(|page| fs::read_to_string(page).unwrap()).collect();
-    let code = code();
-    let cited = ["Rule `", "Rules `", " rule `", "(rule `"].into_iter().flat_map(|it| code.split(it).skip(1));
-    let mut names: Vec<_> = cited.map(|rest| rest.split('`').next().unwrap()).collect();
-
-    assert!(names.len() > 500);
-    names.retain(|name| !manual.contains(&format!("`{name}`")));
-    assert_eq!(names, [""; 0]);
 }
 
 #[test]

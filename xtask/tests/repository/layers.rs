@@ -15,7 +15,7 @@ struct Place {
 }
 
 fn code_map() -> Vec<Place> {
-    let document = fs::read_to_string(root().join("ARCHITECTURE.md")).unwrap();
+    let document = fs::read_to_string(root().join("docs/design/code-map.md")).unwrap();
     let rows = document.lines().skip_while(|line| !line.starts_with("| Place |")).skip(2);
     let place = |row: &str| {
         let columns: Vec<_> = row.split('|').map(str::trim).collect();
@@ -31,7 +31,7 @@ fn place_of<'a>(map: &'a [Place], path: &Value) -> &'a Place {
     let path = Path::new(path.as_str().unwrap());
     let around = map.iter().filter(|place| path.starts_with(&place.path));
     let innermost = around.max_by_key(|place| place.path.components().count());
-    innermost.unwrap_or_else(|| panic!("ARCHITECTURE.md has no place for {}", path.display()))
+    innermost.unwrap_or_else(|| panic!("docs/design/code-map.md has no place for {}", path.display()))
 }
 
 /// Every (user, used) pair of different places. A test may reach upwards, so those are optional.
@@ -73,7 +73,10 @@ fn each_place_uses_exactly_what_the_code_map_says() {
         mapped.extend(uses.into_iter().map(|used| (name.clone(), used)));
     }
     let strays: Vec<_> = mapped.symmetric_difference(&dependencies(false)).cloned().collect();
-    assert!(strays.is_empty(), "ARCHITECTURE.md and the manifests differ on these (user, used): {strays:?}");
+    assert!(
+        strays.is_empty(),
+        "docs/design/code-map.md and the manifests differ on these (user, used): {strays:?}"
+    );
 }
 
 #[test]

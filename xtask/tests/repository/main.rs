@@ -1,9 +1,10 @@
-//! Holds the code to the shape that ARCHITECTURE.md describes.
+//! Holds the code to the shape that ARCHITECTURE.md and docs/design describe.
 
 mod documents;
 mod failpoints;
 mod layers;
 mod purity;
+mod rules;
 
 use std::path::Path;
 

@@ -1,8 +1,21 @@
-//! Rule `repeats.in-turn`. While a subnet has no room for all of a tenant's calls, the excess waits in the pool, oldest first.
+//! **`repeats.in-turn`.** While a subnet has no room for all of a tenant's calls, the excess waits in the pool, oldest first.
 //!
 //! If refused calls paused while new ones went out, the order would be a lottery in which each loss doubles the wait. So once
 //! a source refuses a call, every call needs *credit* at the source that it goes to, and only that source's answers give it more.
 //! A faulty source can therefore hold back no calls but those that it would have been sent.
+//!
+//! The *line* of a tenant's calls begins when a source refuses one as `Overloaded`. It ends after a second in
+//! which it was empty and nothing was refused. The sources share 8,192 of credit at first, which is also the
+//! most that they save up, and 500 more a second. An answer earns its source 1.25, or 2 if that source has
+//! refused nothing since the call was sent. A refused call keeps its place. See
+//! journal/bugs/bug-350-a-lottery-of-retries.md.
+//!
+//! - A call loses its turn after six tries, or when nine tenths of its time are over. It also does if its
+//!   cell has lately refused eight calls, and refuses at four times the others' odds. It then pauses for
+//!   twice as long after each refusal, up to 2 s, and waits for `repeats.budget`. So do calls to a manager,
+//!   and those of a pool with at most 16 requests.
+//! - While f + 1 replicas are refusing, a refusal counts against none of them, a call is hedged twice as late
+//!   and to one replica only, and a pool that chooses replicas by its traffic uses them all.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

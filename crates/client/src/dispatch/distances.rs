@@ -1,4 +1,18 @@
 //! How far away each replica is, so that a pool which uses only some can choose the nearest.
+//!
+//! **`replicas.nearest`.** A pool that uses only some replicas, as a gateway does, takes the nearest that it
+//! trusts. Those within 50 ms of each other count as equally near, and take turns of 10 s. It pings all
+//! replicas at gaps that double from 100 ms to 10 s, and at most once in 64 requests.
+//!
+//! - A request to a further replica is hedged that much later, but no later than one to the furthest of the
+//!   nearest n - f.
+//! - If fewer than f + 1 replicas are near, only one request in 128 goes to a further one. Its answer shows
+//!   that the subnet works if the near ones fall silent. For 2 s after a request was long overdue, it is one
+//!   in 32.
+//! - When the first pings have shown which replicas are near, each request that waits at a further one is
+//!   sent to a near one too.
+//! - A pool that trusts none of the nearest uses at least f + 1 others, since any f + 1 authors can fill a
+//!   block (`batches.share`).
 
 use std::time::Duration;
 

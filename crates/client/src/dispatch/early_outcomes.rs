@@ -2,6 +2,9 @@
 //!
 //! The replica that has the pool's calls proves their outcomes as soon as it has executed them, and once more with the
 //! certificate. So whatever is lost, late or false here costs only that trip. See journal/hints.md.
+//!
+//! The pool makes a certificate from the first n - f shares, and checks it like any other. For 30 s it
+//! ignores the shares of a replica that has sent a bad one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

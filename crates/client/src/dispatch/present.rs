@@ -1,4 +1,12 @@
-//! Rule `fresh.pools`: when a pool asks its subnet for the time, and the reads that wait for the answer.
+//! **`fresh.pools`.** When a pool asks its subnet for the time, and the reads that wait for the answer.
+//!
+//! Unless it is given `trust_time`, a pool sends no read of a subnet, except of a nonce, until `fresh.asked`
+//! has its answer. So no read is older than the pool, and without an answer a read times out. A request for
+//! the time that a source still holds outlasts such reads, for up to a minute. The pool allows a second for
+//! the salt's way to a block.
+//!
+//! It asks anew each minute, and a second after an answer if proofs are stale. Each hedge to replicas doubles
+//! the copies, since all but one of them may be leavers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

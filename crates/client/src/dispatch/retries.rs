@@ -1,8 +1,13 @@
 //! When requests are sent again, so that a backlog does not add to the overload that caused it.
 //!
-//! - `repeats.budget`. Retries and hedges are paid for by answers. So they add no more than a subnet has shown that it can serve.
-//! - `repeats.by-nonce`. A client's call waits for an earlier one that was turned away, since it could not run, and is sent
-//!   as soon as that one gets through.
+//! **`repeats.budget`.** Hedges and retries are paid for by answers: one for each read, and one and a half
+//! for each call. So they add no more than a subnet has shown that it can serve. Reads have one budget for
+//! each subnet, and each tenant's calls have another. Each budget holds 4,096, and gains 500 a second in any
+//! case. A request that has had no answer for 5 s is hedged without it. A gateway that has none left passes
+//! `Overloaded` on at once.
+//!
+//! **`repeats.by-nonce`.** A call waits while an earlier one of its client's to that cell has been refused,
+//! since it could not run. Each call that gets through releases eight.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,10 @@
-//! Rule `reads.shared`. Reads of the same ranges that would leave the pool together are sent as one.
+//! **`reads.shared`.** Reads of the same ranges that would leave the pool together are sent as one.
 //!
 //! A crowd looks at one seat map. A read joins only a request that has not left yet, so its answer is as fresh as its own would
 //! be. It keeps its own timers, and is repeated by itself.
+//!
+//! The shared proof is verified once. A read never joins a request that has left, or that asks for a lower
+//! height.
 
 use std::hash::BuildHasher;
 

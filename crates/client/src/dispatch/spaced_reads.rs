@@ -1,7 +1,11 @@
-//! Rule `reads.give-way`. While a tenant's calls are backlogged, a pool asks for the same ranges less often.
+//! **`reads.give-way`.** While a tenant's calls are backlogged, a pool asks for the same ranges less often.
 //!
 //! A crowd that offers too many calls also reads too much, and where cores are shared, proofs take them from the calls. To queue
 //! the reads would only put that work off. So a read that repeats a recent one waits for others like it, and they share one proof.
+//!
+//! While a tenant's calls wait in the line of `repeats.in-turn` for over 500 ms, the pool asks replicas for
+//! the same ranges of its cells only once in twice the excess, or in 2 s if that is less. Reads in between
+//! wait, and share the next request, unless they have under 4 s left.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;

@@ -1,5 +1,11 @@
 //! Sources are numbered by their places, of which there are 64. If more gateways are listed, the rest are spares, and
 //! take turns at the places for as long as requests are not being served.
+//!
+//! **`spares.in-turn`.** Once a request has used half of its time, about eight spares take places each
+//! second. So 20 s cover about 100 gateways for a large call, and 144 for other requests. A call of over
+//! 4 KiB then goes to each gateway in the order of the list, at a pace that reaches all by its deadline.
+//! While only such calls are overdue, a gateway that can be reached keeps its place until the oldest has been
+//! there.
 
 use std::time::Duration;
 

@@ -1,4 +1,11 @@
 //! What happens when no answer comes.
+//!
+//! **`hedge.with-reads`.** When a replica has missed three reads, each call that waits there alone goes to
+//! one more at once, if the budget allows. This is not done beside a backlog, if over f replicas fail so, or
+//! while blocks are over 100 ms apart.
+//!
+//! **`paging.patience`.** A later page has twice as long as the first page of its height took, from 2 to
+//! 10 s.
 
 use std::time::Duration;
 

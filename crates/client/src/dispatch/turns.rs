@@ -2,6 +2,14 @@
 //!
 //! Each replica speaks only for itself, and only a trusted one is heeded. A call that comes too late for the block goes into
 //! that replica's next batch, like any other. See journal/hints.md.
+//!
+//! A new call goes to the last replica that has invited calls, if that is trusted and within 17 ms of the
+//! nearest. No replica is heeded for more than one part in f + 1 of the time. A call that follows another of
+//! its user's to that cell within 100 ms goes the usual way, so that a run of them stays in order.
+//!
+//! A replica is doubted if none of a turn's first eight calls has an outcome when a quorum has signed its
+//! height, and they have waited most of a round longer than the median. Its calls then go to the current
+//! maker.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Rule `dials.budget` of `docs/design/client-policy.md`: how often a client may try to open a connection.
+//! Rule `dials.budget`: how often a client may try to open a connection.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! Whether a proof is recent. The rules are those of `docs/design/client-policy.md`.
+//! Whether a proof is recent. See `docs/design/client-policy.md`.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! When a request goes to another source. The rules are those of `docs/design/client-policy.md`, and `sdk/typescript/src/hedging.ts` is
+//! When a request goes to another source. See `docs/design/client-policy.md`. `sdk/typescript/src/hedging.ts` is
 //! the same algorithm.
 
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! How long a source may be silent, and how large a page may be. The rules are those of `docs/design/client-policy.md`.
+//! How long a source may be silent, and how large a page may be. See `docs/design/client-policy.md`.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,4 @@
-//! One connection, and what the client has learned there. The rules are those of `docs/design/client-policy.md`.
+//! One connection, and what the client has learned there. See `docs/design/client-policy.md`.
 
 use std::time::{Duration, Instant};
 

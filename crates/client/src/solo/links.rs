@@ -1,4 +1,4 @@
-//! A client's connections: when it dials, whom, and what it closes. The rules are those of `docs/design/client-policy.md`, and
+//! A client's connections: when it dials, whom, and what it closes. See `docs/design/client-policy.md`.
 //! `sdk/typescript/src/transport.ts` is the same algorithm.
 
 use std::time::{Duration, Instant};

@@ -1,10 +1,13 @@
 //! The policy of a client that has its connections to itself, as a state machine: where each request goes, and when it goes
 //! somewhere else. [`crate::dispatch`] is the policy of a pool, which learns from many users' requests.
 //!
-//! The rules are those of `docs/design/client-policy.md`, which `sdk/typescript` follows too. This client has a new key
+//! `docs/design/client-policy.md` explains the policy, and `sdk/typescript/src` states its rules. This client has a new key
 //! and a trusted time, subscribes to nothing, never sleeps, takes no stale answer and never stops waiting, so
 //! `sources.small`, `fresh.asked`, `fresh.ask-again`, `fresh.sleep`, `nonce.read`, `end.rejected` and `end.nonce-used`
 //! do not arise. Its owner supplies the sockets and the clock.
+//!
+//! It also reads again when it is overtaken, restarts a slow read elsewhere after 4, 8, 16 and 32 s, and does
+//! not limit its work or its calls.
 
 mod answers;
 mod dials;

@@ -1,4 +1,4 @@
-//! The order in which a client tries gateways and replicas. The rules are those of `docs/design/client-policy.md`.
+//! The order in which a client tries gateways and replicas. See `docs/design/client-policy.md`.
 
 use std::time::{Duration, Instant};
 

@@ -1,4 +1,17 @@
 //! Rules `final.confirm`, `final.stop` and `final.unanimous`: what makes a block final, and why none becomes final above a stop.
+//!
+//! **`final.unanimous`.** If all n nodes voted for a block, the last votes to finalize it would save the
+//! confirmation. So a node then holds back its vote to confirm for a sixth of the slack, and a sixth of the
+//! round trip or of the pace, whichever is less. A node that is down has not voted, and so costs no wait.
+//! While any node is passed over, no more than a quorum's votes are counted, since quicker rounds would keep
+//! that node from catching up. A liar can cost every block this wait, and one more trip by giving its vote
+//! only to some.
+//!
+//! **`final.stop`.** A chain's *stop* is the last block of its epoch or, in an upgrade by hand, its first
+//! block that is dated `stop_at` or later. Above the stop, nodes vote to *finalize past a stop*, which
+//! promises the same as a vote to finalize but makes nothing final. A node answers a quorum of those votes,
+//! or any finalization above the stop, by confirming the stop's block instead. It counts those votes however
+//! old the stop's round is. Once the stop is final, it casts no more votes.
 
 use tess_failpoints::probe;
 use tess_protocol::{Height, NodeSet, Time};

@@ -2,6 +2,23 @@
 //!
 //! The window is fixed, so nothing that a peer claims can widen it. It is the maker that allows for a slow network or
 //! disk, and if it is misled, it only loses its round.
+//!
+//! **`time.window`.** A node refuses a block that was over 1 s old when it first heard of it. It also refuses
+//! one while it is dated over 100 ms ahead, unless it is only a microsecond after its parent. Once f + 1
+//! nodes have voted for a block, it may be of any age, and up to 1 s ahead (`vote.follow`). For a block that
+//! is ahead, its maker counts among those f + 1 only if its heartbeats show a clock within 100 ms of the
+//! date.
+//!
+//! **`time.lead`.** A maker whose block has waited 100 ms for the disk *announces* its hash in a heartbeat.
+//! It also dates its block ahead, by the sum of two amounts:
+//!
+//! - as much as the shorter of its last two syncs took over 100 ms, up to 1 s;
+//! - as much as its messages' travel to a quorum takes over 500 ms, measured by the peers' wall clocks and
+//!   within their round trips.
+//!
+//! Liars can raise that travel to the time to the slowest honest node, for which the others may not wait. So
+//! with over two rounds unfinalized, the maker divides the travel by 4, 16, 64 and 1 in turn, but not below
+//! the time to reach f + 1 nodes.
 
 use std::time::Duration;
 

@@ -1,4 +1,16 @@
 //! Rule `epoch.last-block`, and how the next epoch's consensus takes this one's place.
+//!
+//! **`epoch.last-block`.** Once a maker has executed the activation, it marks the block that it makes as
+//! *last*, with the hash of the next epoch's configuration. A node votes for such a block once it has
+//! executed the activation too, or f + 1 nodes have voted for it. The block is a stop, so `final.stop` and
+//! `signer.stop` get it certified. The block, its certificate and that configuration are an *epoch change*.
+//!
+//! **`epoch.first-block`.** The next epoch begins with an empty child of the last block, which every node
+//! builds for itself.
+//!
+//! **`epoch.first-rounds`.** Nothing can be finalized before an epoch's third round, so those three open
+//! without waiting for the pace. In the first, newcomers count as silent (`making.turn`), and so does whoever
+//! was silent before.
 
 use tess_crypto::threshold::SecretShare;
 use tess_protocol::{Block, BlockHash, Epoch, EpochEnd, Height, NextEpoch, Time};

@@ -2,6 +2,26 @@
 //!
 //! A node's *lag* is the round trip to it and two of its syncs. Liars can claim any lag, so each use of it takes the one
 //! that they cannot turn against that use. Only nodes that are still heard count, so nothing here outlasts its cause.
+//!
+//! **`time.lag`.** Each node tells the length of its syncs in its heartbeats. Only nodes that have been heard
+//! in the last 4 s count.
+//!
+//! - The rank delay is at least twice this node's own lag, and twice that of the *quickest quorum*. Liars can
+//!   raise this only while honest nodes are too few for a quorum, and it falls with the first heartbeat of
+//!   one that returns.
+//! - That quorum may hold liars who withhold their votes. So with over two rounds unfinalized, the delay is
+//!   at least a *backoff*, but no more than 2.5 times the lag of the *slowest node*, which liars cannot
+//!   lower.
+//! - The backoff begins at 500 ms. With over f + 2 rounds unfinalized, 500 ms apply whatever the lags, and
+//!   the backoff grows by a quarter in each round. Each finalization takes an eighth off it, and it goes on
+//!   applying meanwhile. It is never above 500 ms or four lags of the quickest quorum, whichever is more. So
+//!   a quick quorum has short turns, whatever came before.
+//! - The timeout of an *uncontested* round (`vote.skip`) is worked out from 2.5 times the lag of the slowest
+//!   node, if that is more than the rank delay.
+//!
+//! For `time.lead` and `serve.current`, a peer's lag rises by at most twice the time between two of its
+//! heartbeats. To know its own lag, a node syncs half a rank delay before its turn if it has voted for
+//! nothing by then, and a second after any sync of over 100 ms.
 
 use std::time::Duration;
 

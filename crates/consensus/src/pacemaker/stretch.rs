@@ -1,4 +1,20 @@
-//! Rule `time.stretch`. Rounds cost a fixed amount of CPU each, so a subnet that is short of it makes fewer.
+//! **`time.stretch`.** Rounds cost a fixed amount of CPU each, so a subnet that is short of it makes fewer.
+//!
+//! The busy pace *stretches* while CPU is short. The *slack* is the pace less 50 ms. Each node asks for a
+//! stretch in its heartbeats:
+//!
+//! ```text
+//! wish = 30 ms × (time that the voting thread waits for a processor ÷ time that it runs − 1.2), up to 100 ms
+//! ```
+//!
+//! The waiting counts for less while over a fifth of the processors that the node may use are idle, down to
+//! two fifths of it when two fifths are idle. A node never asks for a pace at which the last block's rate of
+//! gas would fill more than half a block. The wish rises within 0.15 s and falls within 2 s.
+//!
+//! A node also says which stretch it *supports*: the longest that it has heard f + 1 nodes ask for. As it
+//! votes, it adopts the longest that f + 1 nodes supported in the round before. The first maker adopts the
+//! longest that 2f + 1 did. Both lie between two honest nodes' wishes, so liars can neither cause a stretch
+//! nor prevent one. And whatever they tell each node, none expects the first maker sooner than it comes.
 
 use std::cmp::Reverse;
 use std::time::Duration;

@@ -1,4 +1,7 @@
-//! Rule `admit.barrier`. Keeps the calls of `admit` that have asked another subnet, so that a barrier can wait for them.
+//! **`admit.barrier`.** Keeps the calls of `admit` that have asked another subnet, so that a barrier can wait for them.
+//!
+//! At the operator's manager, a barrier first waits for each earlier `admit` that has asked another subnet.
+//! It fails those that asked 20 s or more before it came, and their answers then do nothing.
 
 use std::time::Duration;
 

@@ -1,4 +1,12 @@
 //! Rule `tenant.introduced`. Admits a tenant as another subnet's manager has shown it.
+//!
+//! **`tenant.current`.** Suppose that this subnet has taken an order about a tenant that it lacked. That
+//! order found no tenant here, and will not come again. So the subnet admits no copy of the tenant from
+//! before that order, unless the two subnets' chains of orders have parted.
+//!
+//! **`tenant.arrived`.** An order that the other subnet had already taken neither begins a recovery of that
+//! tenant here, nor lifts the suspension that it came with. Such orders are known by their numbers, unless
+//! the answer shows that the two chains have parted, or the order is dated after the arrival.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;

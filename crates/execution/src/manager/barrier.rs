@@ -1,4 +1,7 @@
-//! Rule `migration.barrier`. A barrier is answered only once the upgrades before it have ended, and first any [`admissions`].
+//! **`migration.barrier`.** A barrier is answered only once the upgrades before it have ended, and first any [`admissions`].
+//!
+//! A call of `barrier` waits for each of the tenant's cells that is copying, once, in the order of their
+//! numbers. Later calls to the manager pass it, so an upgrade can still be cancelled.
 
 use borsh::BorshSerialize;
 use tess_protocol::keys::KeyRange;

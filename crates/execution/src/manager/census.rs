@@ -1,5 +1,7 @@
-//! Rule `tenant.census`. Before version 14 a tenant could be admitted without the registrar. So after an upgrade it asks each
-//! other subnet for its tenants, once, and reserves their numbers before it gives out any.
+//! **`tenant.census`.** Before version 14 a tenant could be admitted without the registrar.
+//!
+//! After an upgrade from version 14 or older, subnet 0 gives out no number until each other subnet has listed
+//! its tenants, once, through the streams. It reserves the numbers of those that it lacks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::PublicKey;

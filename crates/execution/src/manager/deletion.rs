@@ -1,4 +1,14 @@
 //! Deletes cells and modules. A cell's name and its place in the quota are free at once; see `purge` for its rows.
+//!
+//! **`delete.numbers`.** A deleted cell's nonces are freed and calls never expire, so its number is never
+//! reused. It keeps a row, unless its number is below the counter that numbered members before version 17.
+//!
+//! A family's member has the first free number among 64 hashes of its name and its `nth`, all from 2^31 on.
+//! So it gets that number again after a restore, which forgets later numbers as it does nonces.
+//!
+//! **`delete.names`.** A named cell's entry in the catalog says which cell of that name it is, its `nth`,
+//! from 1. Deleting it keeps that count in a row. Outboxes' keys have the name and the count in place of the
+//! number.
 
 use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, ModuleEntry};

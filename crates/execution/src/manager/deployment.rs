@@ -1,5 +1,13 @@
 //! Deploys modules. Rule `gas.large-modules`: one that would hold up a block is checked and compiled on another thread, and
 //! its call is answered at a block time by which every replica should have done that.
+//!
+//! **`gas.large-modules`.** No block compiles a module that costs more than `gas.compile` allows, or
+//! validates one that came in parts. Its call waits in one line for the subnet. Replicas work on the first in
+//! line on another thread, and the first block that is 2 s later deploys or refuses it.
+//!
+//! A large module is resident until it is deleted. Such modules may have half of the resident prices, and one
+//! tenant's a fifth. A tenant has at most 4 uploads, which take none of its storage, and a newer one replaces
+//! the oldest that is incomplete.
 
 use std::time::Duration;
 

@@ -1,4 +1,16 @@
 //! The rows by which a subnet comes to its next epoch, and knows of added subnets. See [`tess_protocol::epoch`].
+//!
+//! **`epoch.ordered`.** An order of the governors names the next roster or the next version. A roster has the
+//! same number of seats, and at most f of them get new keys. The epoch will have the order's number, which
+//! must be above the present epoch's. A later order replaces it or calls it off.
+//!
+//! **`epoch.activated`.** Any governor then activates the order, for good. To activate a roster, it must
+//! bring the new threshold keys under the signatures of all n next members, with the certifying key
+//! unchanged.
+//!
+//! **`subnet.added`.** An order adds the subnet with the next free number, with the keys that all of its
+//! members have signed. Execution counts subnets by its own state, so until it has taken that order a call to
+//! the new one fails like any to a missing cell.
 
 use std::sync::Arc;
 

@@ -1,4 +1,11 @@
 //! The owner's changes to a family, and what a restored subnet learns of those that it has lost.
+//!
+//! **`family.lists`.** A subnet's copy of a family only gains lists, up to 8, and needs no storage for that.
+//! A family with several is never deleted, since its members' payments have the first home in their keys.
+//!
+//! **`family.restored`.** A restore can lose a list. So while a restore is suspected, a request waits at what
+//! seems to be its last home, unless that has had the name. The operator ends the suspicion with
+//! `end_restore`, after `learn_family` has brought the peers' lists.
 
 use std::collections::BTreeSet;
 

@@ -1,6 +1,14 @@
 //! Rules `import.once` and `import.closed`. Fills a new tenant with another network's cells, and runs none of their handlers.
 //!
 //! A cell's store comes before the cell does, so nobody can read half of one.
+//!
+//! **`import.once`.** A tenant that has no family on a subnet, and has never had a cell there, may import one
+//! export. Each part is taken once and in order, rows and nonces before cells. An import that is being
+//! abandoned takes none.
+//!
+//! **`import.closed`.** Until its owner ends the import, the tenant's cells take no call from a client or
+//! another tenant, no timer falls due, and the owner makes or changes no cell, family or pass policy. After
+//! the last part its own cells may create others, since subnets open one by one.
 
 use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, Family, Member};
 use tess_protocol::import::{

@@ -1,4 +1,10 @@
 //! Takes other subnets' certified rows: the governors, and word of where a tenant is. See [`tess_protocol::introduction`].
+//!
+//! **`subnet.joins`.** A new subnet begins with no governor and no tenant. The older subnets record their
+//! governors as they add it, and it obeys nothing until it is shown a certified proof of that row.
+//!
+//! **`tenant.one-number`.** Only subnet 0 admits a tenant on the governors' word alone, or reserves its
+//! number for one key on one other subnet. It does either once for each number.
 
 use tess_protocol::catalog::Family;
 use tess_protocol::directory::SignedOrder;

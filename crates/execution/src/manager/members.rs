@@ -1,8 +1,15 @@
-//! Rule `family.one-home`. Cells that the owner has allowed create, find and delete the members of a family by name.
+//! **`family.one-home`.** Cells that the owner has allowed create, find and delete the members of a family by name.
 //!
 //! A cell asks its own subnet's manager, which relays the request to the name's home by the family's first list. A home that has
 //! never had the name passes it on to its home by the next list, if it knows of one. Every request for a name thus takes one path,
 //! and only that path's end creates, one request at a time. So racers get one cell, whichever subnets have heard of a new list.
+//!
+//! Each of a family's lists of subnets gives a name a *home*, by its hash. Requests are relayed as later
+//! steps (`quota.later-step`). A home that has had the name answers, and each home checks the creator, so no
+//! name has two cells.
+//!
+//! A request whose `init` lacks room waits or overdraws, like any cell's call. Only the same cell's later
+//! requests to that manager wait behind it, whether or not they are relayed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::{self, CellEntry, CellName, Created, Family, Member};

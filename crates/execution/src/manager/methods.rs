@@ -1,4 +1,11 @@
-//! Rule `types.untyped`. A call that names no types runs only while its method has the types that it first had in that cell.
+//! **`types.untyped`.** A call that names no types runs only while its method has the types that it first had in that cell.
+//!
+//! Enums may grow or shrink under such a call, if no variant's number is reused. An upgrade that shortens,
+//! changes or removes a method records the method's types, as the tenant's storage.
+//!
+//! From version 16 on, an untyped creation is likewise held to the `init` that its family first had. Deleting
+//! the family forgets that. A cell older than version 10 may have had any method, so a described method that
+//! it gains takes no untyped call.
 
 use serde_json::json;
 use tess_interface::{Schema, Signature};

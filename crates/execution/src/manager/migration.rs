@@ -1,7 +1,22 @@
-//! Rule `migration.copy`. Copies a cell's large maps to their next generation over many blocks, while it runs its old module.
+//! **`migration.copy`.** Copies a cell's large maps to their next generation over many blocks, while it runs its old module.
 //!
 //! The upgrade is made in the message that completes the copy. So no handler or reader ever meets a map of two types, and a
 //! conversion that fails at the last row has changed nothing.
+//!
+//! An upgrade to a new generation of a map with rows is made in turns. Keys that the cell writes meanwhile
+//! are marked. A turn copies marked rows for up to three messages' gas, and then new rows for one message's.
+//! The turn that leaves neither kind upgrades the cell, if `types.upgrade` still allows. After that, or after
+//! a failure, turns free the other copy. Each turn counts in `seq`.
+//!
+//! A turn fails the upgrade if a mark has not fitted in the quota of storage, the tenant is suspended, or its
+//! owners or delegate have changed.
+//!
+//! **`migration.hidden`.** From the first turn until it is freed, the copy that is not the present module's
+//! is hidden from handlers. They find and delete nothing there, and trap if they write there.
+//!
+//! **`migration.turns`.** No work of a tenant's may hold up its migrations. So before cells run, a block
+//! gives them turns until a message's gas is used, beginning with the tenant that has waited longest. The
+//! tenant pays. One that uses more than it is assured, while another is active, has a turn each second.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

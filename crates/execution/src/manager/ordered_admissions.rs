@@ -1,5 +1,6 @@
-//! Rule `tenant.ordered`. An order ends in its own block, and so only permits an admission. Any governor then completes it, which
+//! **`tenant.ordered`.** An order ends in its own block, and so only permits an admission. Any governor then completes it, which
 //! goes the way of a call of `admit`. The orders that found no tenant meanwhile are carried out as it arrives.
+//! So no order waits for another subnet.
 
 use tess_protocol::directory::{Action, Order, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::ADMISSION_WAITS;

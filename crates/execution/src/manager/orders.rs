@@ -1,4 +1,10 @@
 //! Takes the orders of a tenant's owners, and of the governors. See [`tess_protocol::directory`].
+//!
+//! **`passes.retired`.** If a handover or a recovery retires the key that issues a tenant's passes, the new
+//! delegate becomes the issuer. Without one, the first of the new owners does.
+//!
+//! **`orders.chain`.** Each order has a number, and names the hash of the one before. Every subnet checks it
+//! by itself, and takes only the next one.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,7 @@
-//! Rule `calls.paused`.
+//! **`calls.paused`.** A call to a cell that its owner has paused is turned away before it takes a nonce. A
+//! pause names a number, a module or both, and ends at a block time at most a day ahead. A tenant has at most
+//! 64 on a subnet. No message that a cell sends, and no timer, is held up. Admission refuses such a call at
+//! once, unless the pause names only a module.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,6 +1,10 @@
-//! Rule `delete.purge`. Frees the rows of deleted cells, a little in each block, and gives their storage back as they go.
+//! **`delete.purge`.** Frees the rows of deleted cells, a little in each block, and gives their storage back as they go.
 //!
 //! A cell gets here once it has drained and its own row has gone, so nothing can read or write what is left of it.
+//!
+//! Before cells run, a block spends up to an eighth of its gas on this. It goes round the tenants, and each
+//! one's cells, in turns of 1,000,000. Each row gives back its storage, and a guest's nonce also gives back
+//! its room. Nonces from before version 10 give back only storage.
 
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::migration::Migration;

@@ -1,4 +1,8 @@
 //! The one way in which a tenant gets a new owner without its old ones: after seven days without their veto.
+//!
+//! **`recovery.delay`.** A gap of over ten minutes between two blocks does not count towards the seven days.
+//!
+//! **`recovery.veto`.** A veto ends a recovery, even while the tenant is suspended.
 
 use std::time::Duration;
 

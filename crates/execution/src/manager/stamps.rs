@@ -1,4 +1,13 @@
-//! Rule `orders.dated`. Stamps what is changed without an order, and keeps older orders from undoing it. See [`tess_protocol::stamp`].
+//! **`orders.dated`.** Stamps what is changed without an order, and keeps older orders from undoing it. See [`tess_protocol::stamp`].
+//!
+//! A subnet stamps each setting that a delegate changes with its block time, and stamps a veto likewise. An
+//! order leaves alone what was stamped after the order's date, unless that was done by a delegate who has
+//! since been replaced. A recovery also yields to a handover that its date does not count. A tenant brings
+//! its stamps to a further subnet. An order without a date is older than every stamp.
+//!
+//! **`orders.restrict`.** An order always prevails over the lifting of a suspension, or of a demand for
+//! passes. And it overrules a delegate's suspension, a pass policy or a veto only if its date has the time of
+//! the subnet that stamped that.
 
 use tess_protocol::directory::Task;
 use tess_protocol::introduction::{ADMISSION_WAITS, Arrival};

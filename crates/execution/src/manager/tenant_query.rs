@@ -1,5 +1,13 @@
-//! Rule `tenant.introduced`. Whoever admits a tenant could pick a proof from before a handover, so the manager asks another
+//! **`tenant.introduced`.** Whoever admits a tenant could pick a proof from before a handover, so the manager asks another
 //! subnet itself, through the streams.
+//!
+//! For any admission that `tenant.one-number` does not cover, the manager asks through the streams for the
+//! tenant's reservation, or for the tenant on another subnet. It takes an answer that is at most 30 s old. A
+//! proof tells it only whom to ask. The tenant gets the owners, chain of orders, controls, pass policy and
+//! families that the answer shows.
+//!
+//! **`tenant.handed-over`.** A handover is complete once each subnet has taken it, or lacks the tenant at a
+//! block time over 30 s after the others took it. No earlier answer can admit the tenant then.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::{Hash, PublicKey};

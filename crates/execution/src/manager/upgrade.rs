@@ -1,4 +1,12 @@
-//! Rule `types.upgrade`. A cell moves to another module only if that reads all that the cell has, once its conversions have run.
+//! **`types.upgrade`.** A cell moves to another module only if that reads all that the cell has, once its conversions have run.
+//!
+//! A cell's present module describes all that the cell holds: items, conversions, and the arguments of timers
+//! and contexts. A manager refuses any upgrade that would break this, so the state counts each cell's pending
+//! timers by handler. A type or alias is known by its path, and only the module's own `moved!` or `replaces!`
+//! can say that another means the same.
+//!
+//! An upgrade may run conversions from kept modules. All commit together, and only if the new module's copies
+//! of them do the same or are exempted. Those copies have a message's gas of their own.
 
 use tess_crypto::Hash;
 use tess_interface::{Move, Plan, Route, Schema, sections};

@@ -7,6 +7,15 @@
 //!
 //! Anyone can put any sender and tenant in a call. So until its signature is checked, a call counts only against the
 //! connection that it came by, and that connection's origin.
+//!
+//! **`admission.width`.** One check of clients' signatures takes up to 256 calls for every two cores of the
+//! subnet's width, and the table that counts their recent calls has 4 MiB for each core. A block's limits,
+//! and so what a liar can send, are the same at every width.
+//!
+//! **`admission.passes`.** If a tenant requires passes, the first node checks the pass with the call's
+//! signature, and a false one counts as a forgery. The pass goes into the batch, so every replica holds the
+//! call to it (`calls.guests`). Callers without one have the least weight, and each node admits 1 / n of
+//! their allowance.
 
 mod check;
 mod new_keys;

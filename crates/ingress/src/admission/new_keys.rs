@@ -1,8 +1,13 @@
-//! Rule `admission.new-keys`. Shares this node's places for new keys between addresses, for tenants whose storage takes only
+//! **`admission.new-keys`.** Shares this node's places for new keys between addresses, for tenants whose storage takes only
 //! a trickle of them.
 //!
 //! The places come too slowly for calls to queue for them. So an address may take one only while more are saved up than
 //! it has lately taken. One that wants them all still gets them as they come, but leaves some for whoever has had fewer.
+//!
+//! While a tenant takes only a trickle of new keys (`calls.guests`), a node takes a guest's call with nonce 0
+//! only if it has more places saved up than the call's address has taken in the last two minutes. A gateway
+//! passes on four such calls from one address in two minutes, unless the tenant requires passes or the calls
+//! are its owner's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -1,4 +1,13 @@
 //! One tenant's part of a node's window (rule `admission.window`), and the pace that gas sets for it (rule `admission.pace`).
+//!
+//! **`admission.pace`.** A block turns away the calls that it has no gas for, and is then as quick as any
+//! other, so the window sees nothing. Suppose that a tenant has used half of a block's gas, and that block
+//! has turned away this node's calls to it. The node then admits them only 4% quicker than they have been
+//! accepted. Each other block adds 2% to that, and the pace ends as the window does. It is never under 750 /
+//! n calls a block, so costly calls cannot shut out the tenant's other callers.
+//!
+//! From the third block in a row that leaves messages in 64 of the tenant's cells, up to a quarter of the
+//! accepted calls count as turned away too, so that chains under way can finish.
 
 use std::ops::{Add, Mul};
 use std::time::Duration;

@@ -1,4 +1,12 @@
 //! The calls that wait for their signatures to be checked (rule `admission.checks`).
+//!
+//! **`admission.checks`.** A call counts against its sender and its tenant only once its signature has been
+//! checked. Until then it counts against its origin. Three classes share the checks equally: connections that
+//! have sent a good call, those that have not, and calls that claim to be an owner's.
+//!
+//! A connection with `forged` forgeries and `good` good calls among its last few thousand is charged 1 +
+//! forged / (good + 1) for each check. A forgery is answered with `BadSignature`, and closes nothing.
+//! Signatures are checked once a round, just before the batch, or as soon as a full check waits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Rule `admission.window`. The one controller for load: how much work this node may have *in flight*, which is admitted and not executed.
+//! **`admission.window`.** The one controller for load: how much work this node may have *in flight*, which is admitted and not executed.
 //!
 //! By Little's law, work in flight = rate × time in flight. So a node measures the rate at which its own calls are executed, and
 //! keeps as much in flight as that rate clears in the time that a call should take. Whatever is short, be it execution, CPU, links
@@ -13,6 +13,25 @@
 //! The *slowness* is how much longer than usual a block takes. Large blocks are slow but cheap, so only a queue of batches is a reason
 //! to hold a tenant below its fair share. A block that is short of gas is as quick as any other, so gas also *paces* a tenant
 //! (rule `admission.pace`). There is no limit until calls are late. See journal/one-window.md.
+//!
+//! A call may enter while less is in flight than the rate clears in one round and the time in that table. No
+//! round may fill a whole window.
+//!
+//! - *Usual* is three round trips, and the *target* is one and a half rounds, or 100 ms. The slowness is that
+//!   of the last block, up to 300 ms.
+//! - A *heavy caller* has five recent calls, and a *crowd* is 500 other calls a second.
+//! - A call's *work* is its tenant's recent time of execution for each call, or 64 ns for each byte if that
+//!   is more. Calls stay in flight until the bytes before them would have been carried at that speed.
+//! - A tenant's fair share is its part of the `assured_gas` of the tenants that are active.
+//! - The limit begins when two blocks in a row find the oldest call later than usual + target, and no less
+//!   late the second time. It ends a second, or four rounds, after that last happened or a call was last held
+//!   back.
+//! - Faulty makers also make calls late. So a tenant may always have 6,500 / n calls in flight within its
+//!   fair share of time, and half of its fair share of what the subnet executes. Frequent callers keep an
+//!   eighth of what the others have.
+//! - The queue holds about as many calls as are in flight. A call that would be dropped from it is refused
+//!   with `Overloaded` before its signature is checked. A call is also refused once it has waited three
+//!   rounds, but at least 400 ms and at most 20 s. An owner's may wait 30 s.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -1,6 +1,10 @@
-//! Rule `batches.large-blocks`. A subnet of the greatest width has larger blocks while its calls fill the usual ones.
+//! **`batches.large-blocks`.** A subnet of the greatest width has larger blocks while its calls fill the usual ones.
 //!
 //! Only calls that have run count. So a liar cannot raise the limit by naming old batches. See journal/one-show.md.
+//!
+//! At width 8, a block is *crowded* if it has 4,800 outcomes. From 8 heights after the first such block to 32
+//! after the last, makers may use 3 MiB and 14,400 calls. A node votes for such blocks up to 64 heights after
+//! a crowded one that it has executed, or once f + 1 others have voted.
 
 use tess_protocol::Height;
 use tess_protocol::limits::{BLOCK_BYTES_MAX, BLOCK_CALLS_MAX};

@@ -1,7 +1,17 @@
-//! Rule `checkers.time`. How long peers may take to check a block's calls.
+//! **`checkers.time`.** How long peers may take to check a block's calls.
 //!
 //! A node that gives up on them checks the calls itself. If all do, that is 2.6 times the work in a subnet of 13, which makes
 //! every checker later still. So while CPU is short, the time follows what checks take on this node.
+//!
+//! Attestations are overdue after the sum of 20 ms, a timeout, the slack (`time.stretch`), and a time for
+//! each of the block's calls. The timeout and the slack count at the least that they have been meanwhile.
+//!
+//! The time for a call is 10 µs, and as much again for each 15 ms of slack. While there is any slack, it is
+//! at least twice what this node's own checks have lately taken, up to 1 ms. All of a block's calls get 1.5 s
+//! at most.
+//!
+//! A checker has *failed* only if it has still not attested when this node's own check ends, and either
+//! another checker had attested in time or there is no other.
 
 use std::time::Duration;
 

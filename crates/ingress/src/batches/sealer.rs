@@ -1,4 +1,16 @@
-//! Rule `batches.seal`. When a node seals its clients' calls in a batch, and how many.
+//! **`batches.seal`.** When a node seals its clients' calls in a batch, and how many.
+//!
+//! A node seals calls once a round. It times that by its distance from the next maker, so that the batch
+//! arrives as the block is due, and the maker waits for stragglers (`making.grace`). However that forecast
+//! moves, it seals once calls have waited for two rounds. If a round trip is two or three times the pace, it
+//! seals that many times a round.
+//!
+//! A round takes up to one and a half times 1 / n of a block's bytes, but at least 192 KiB and at most 1 MiB,
+//! in batches of about 224 KiB.
+//!
+//! Peers must hold what is sealed, so a node seals nothing while 472 KiB of its own calls is not finalized.
+//! Each block raises that bound by a quarter, up to five rounds and to three times what is in use, or four
+//! times the last round. One round takes at most a third of it, or 236 KiB if that is more.
 
 use std::time::Duration;
 

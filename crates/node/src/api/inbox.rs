@@ -1,4 +1,8 @@
 //! The queue of clients' requests from the API's thread to the core's.
+//!
+//! **`clients.calls`.** The thread that votes takes 256 KiB of calls, or one frame, between two polls. While
+//! 2 MiB wait for it, no socket is read. While calls keep coming it is not woken for them, but takes them
+//! when it is awake anyway, at least every 20 ms.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;

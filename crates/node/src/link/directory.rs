@@ -1,7 +1,10 @@
-//! Rule `epoch.links`. The keys and addresses that links go by, and how two nodes bring each other up to date when they cannot link.
+//! **`epoch.links`.** The keys and addresses that links go by, and how two nodes bring each other up to date when they cannot link.
 //!
 //! A node that has missed a handover may have the wrong link keys or the wrong protocol version. So changes of epoch also travel
 //! outside links, in the clear. They are certified, and this exchange must be the same in every release.
+//!
+//! A node links only with the keys of each subnet's newest epoch. Two nodes that cannot link show each other
+//! their subnets' changes in the clear, in a form that no release may alter.
 
 use std::sync::{Arc, Mutex};
 

@@ -1,4 +1,17 @@
 //! Joins the pool of batches to admission, to the peers and to the verifier.
+//!
+//! **`send.with-vote`.** A write to a socket costs more than a small message. So some messages leave with the
+//! node's next vote if one is near, and wait for two thirds of a round trip or 20 ms at most:
+//!
+//! - acknowledgements (`batches.acknowledged`), and attestations for a block that is not yet final;
+//! - a batch of calls of up to 12 KiB, but only while rounds are longer than a round trip. Its copies to the
+//!   first two makers of the next block do not wait. The vote leaves before the block that names the batch.
+//!
+//! A batch that is due within the grace (`making.grace`) of a vote is sealed while that vote is being synced,
+//! and all its copies go with the vote.
+//!
+//! **`epoch.batches`.** A batch is checked with the keys of the epoch that it names. A node signs its own
+//! waiting batches again, once a quorum has entered the new epoch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,13 @@
 //! The blocks of the log: those on their way to execution, and those that a peer may still need.
+//!
+//! **`catch-up.log`.** A node serves every block in its log, final or not. It prunes below its durable
+//! checkpoint or its last dropped pin, whichever is lower. It serves each logged batch until it drops a later
+//! pin, or until every peer has executed up to its oldest pin and none asks for offers.
+//!
+//! A node at a gap in its log asks all peers for the blocks below, newest first, and checks each against its
+//! child. It builds skip blocks (`vote.outage`) from a block below, its own or the peer's, nearest first.
+//! Each answer is allowed one failure of each of the two, and each source 25,000 blocks a second that are
+//! built in vain. A peer with a long series of skip blocks serves a few blocks from far down it.
 
 mod feeding;
 

@@ -11,6 +11,37 @@
 //! | executed, not certified | four heights | payloads | `making.room` |
 //! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | `flow.certificates` |
 //! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | `flow.checkpoint`, `flow.rate` |
+//!
+//! **`flow.checkpoint`.** What is not yet in a checkpoint cannot be evicted. So while a checkpoint is under
+//! way, execution is held back in two cases:
+//!
+//! - If the unsaved state alone is over the memory budget and the write buffer (`state.memory`), the node
+//!   executes nothing more, not even a block that the state worker already has.
+//! - If the blocks after this checkpoint already call for the next, the node is *slowed*: it executes only
+//!   225 million gas a second, as `checkpoint.when` counts it. What ran beyond that limit before this
+//!   checkpoint counts double.
+//!
+//! If over f nodes are slowed, `making.room` slows the rounds. If the subnet goes on without a slowed node,
+//! that node executes each block once it is 1.5 s old, or once n - f nodes say that they have executed five
+//! heights beyond it. So it stays within the 12 heights of `serve.current`, however quick the rounds are.
+//!
+//! **`flow.overdraft`.** A node that `flow.checkpoint` has stopped executes one more block 2 s after its
+//! last, unless n - f nodes have executed beyond it. It does so until it has passed its limits by a quarter
+//! of its memory budget. So a bare quorum goes on certifying through a slow write.
+//!
+//! **`flow.log`.** A node whose disk hangs casts no vote, but it could follow the others, and all their
+//! batches would wait in memory for its log. So while more than a quarter of its memory budget waits, or
+//! 64 MiB if that is more, it takes nothing from its peers but questions. It is then like a node that is cut
+//! off, and catches up like one once the disk has.
+//!
+//! It does not serve meanwhile. Nor does it once a vote has waited for a sync for four times the age that
+//! `serve.current` allows, which is usually 20 s. It logs a warning, and `tess_log_unwritten_bytes` shows
+//! what waits.
+//!
+//! **`catch-up.slack`.** A full subnet would go on as fast as a peer can replay. So a serving node rests for
+//! an eighth of each block's time, up to 50 ms, while blocks are over a quarter full and some peer is
+//! catching up. That means a peer which is 8 to 31 heights behind, or is further behind and has asked for
+//! offers within a second. A liar can so cost a full subnet a ninth of its blocks.
 
 mod execution_window;
 mod long_rounds;

@@ -1,7 +1,18 @@
-//! Rule `hints.turn`. When a node invites busy clients to send their calls straight to it, because it will make the next block.
+//! **`hints.turn`.** When a node invites busy clients to send their calls straight to it, because it will make the next block.
 //!
 //! Those calls skip the trip from their author to the maker. In return one node checks a whole block's calls and sends them to
 //! all its peers, so it invites only while that is quick. See journal/hints.md.
+//!
+//! The first maker of a coming block invites calls for one and a quarter rounds. It times that so that the
+//! first calls arrive a fifth of a round after the block before its own is made. Each connection is offered
+//! twice its part of 1,024 calls, but no more than 1,024. In the last quarter of the round the maker checks
+//! the calls as they come, and it seals them as it makes its block. A call that is too late goes into its
+//! next batch.
+//!
+//! The maker invites nobody while admission limits calls, a round trip is as long as a round, or recent
+//! blocks are over 224 KiB. Nor does it for 15 s after two such blocks in a row took over one and a half
+//! round trips, two syncs and 8 ms to be notarized. Each further slow block doubles that pause, up to 8
+//! minutes.
 
 use std::time::Duration;
 

@@ -1,5 +1,43 @@
 //! Turns the replicas' shares on a header into a certificate. It also notices when
 //! this replica's header is not its peers'.
+//!
+//! **`headers.sign`.** After executing a block, a node signs a share of its header (height, time, block hash,
+//! state root) and sends it to all. n - f shares make the certificate. A node that is far behind the others
+//! skips the signing, and one with over 256 finalized blocks to execute signs every 16th. No node signs a
+//! height twice (`signer.one-header`), so after a restart or a repair it signs only later ones.
+//!
+//! The certificate is checked with a pairing, unless all n shares are here and lie on one polynomial: n - f
+//! of them are honest, and that many fix it. So while every peer has signed the height before, a node waits
+//! for the last shares, for 3 ms and a third of the slack.
+//!
+//! A node that has no certificate after two round-trip timeouts sends its share again, and asks all peers for
+//! the whole certificate. Each executed block restarts that wait, so a node with over four headers waiting
+//! also asks as it executes, up to ten times a second. It names its newest height, and a peer answers with
+//! its newest certificate at or below that.
+//!
+//! The node checks each peer's first answer for one of its last 48 uncertified headers, and nothing that it
+//! did not ask for. So a liar's old certificate displaces no other. For 8 to 16 seconds after a peer has sent
+//! a bad share or certificate, its certificates are ignored, and its shares are looked at only for a height
+//! that is overdue. So liars cost about one pairing each in that time.
+//!
+//! **`headers.wrong`.** A node's header can never be certified if there is a certificate for another, or if
+//! more than f peers sign others. Liars alone can cause neither. The node then stops answering, goes back to
+//! its newest certified state, and executes the blocks since then again. If that gives the same header, there
+//! are two cases. Neither touches the disk. See journal/disagreement.md.
+//!
+//! - The node is the faulty one if a certificate says otherwise, or if more than f peers sign one rival and
+//!   at most f nodes sign its own. It forgets the state in memory, and fetches a snapshot. If a certificate
+//!   contradicts it even then, it goes on showing its roots until a peer offers a snapshot of that height or
+//!   above. Then it goes back to its newest certified state, and executes nothing until it has such a
+//!   snapshot.
+//! - Otherwise the root is *disputed*. The node logs that, sets `tess_root_disputed`, and goes on executing
+//!   and signing. Nothing is certified, so nothing is answered, checkpointed or pruned, and `making.room`
+//!   makes the blocks empty. The dispute ends when n - f nodes agree on a later height, whose certificate
+//!   covers the disputed ones.
+//!
+//! **`epoch.compared`.** A node sends everyone its header of the last block, or of any other stop, unsigned.
+//! It chooses that header under `signer.stop` only once a quorum has computed the same. A node that has
+//! computed wrongly can so repair itself first.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

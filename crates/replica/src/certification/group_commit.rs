@@ -1,7 +1,11 @@
-//! Rule `headers.group-commit`. On a slow disk, a header and a vote share a sync.
+//! **`headers.group-commit`.** On a slow disk, a header and a vote share a sync.
 //!
 //! A block's header is computed within moments of the vote for the next block. The log has one worker, so whichever of the two
 //! came second would otherwise wait for two syncs.
+//!
+//! While syncs take 250 ms or more, a header waits to share the next vote's sync, and a vote waits for a
+//! header that is about to come. Once the disk is free, the header waits for a sixteenth of a sync at most,
+//! and the vote for a quarter, or 250 ms. Pruning waits for the next sync, and makes none of its own.
 
 use std::time::Duration;
 

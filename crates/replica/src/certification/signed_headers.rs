@@ -2,6 +2,28 @@
 //!
 //! Execution must be deterministic, and this is the check that it was. n - f nodes have logged each certified header, so a
 //! replay that differs from one cannot gather a quorum.
+//!
+//! **`headers.binding`.** A node compares each header that it computes with the one that it signed at that
+//! height, and with its highest certificate. If they differ, it is *contradicted*: it logs that, sets
+//! `tess_replay_contradicted`, and signs no header. It goes on executing, and sends its headers unsigned,
+//! which count as dissent under `headers.wrong`. After a start, it first executes the blocks once more.
+//!
+//! The old header may be the wrong one, so the node asks its peers about it ten times a second. That header
+//! stops binding it in any of three ways:
+//!
+//! - Its state matches a certificate of that height or a later one, or it adopts such a snapshot.
+//! - Its state matches a later header that it has signed. So a restart does not bind it again.
+//! - More than f peers *deny* the header, which shows that it was never certified. A peer denies a header
+//!   that it has not signed, if the height is between the first and the last that its log has held, and is
+//!   not below its highest certificate. It sends that certificate too.
+//!
+//! So if every node replays wrongly, the subnet stops and no reply changes. A wiped node denies nothing from
+//! before the wipe, and one whose log is damaged denies only where it holds another header. But a liar can
+//! deny falsely, and so can a node whose disk was rewound. A wrong replay on n - f nodes gets through if
+//! those false deniers and the nodes that never signed the header are more than f.
+//!
+//! **`headers.disowned`.** An empty file `disown-headers-through-H` in the data folder makes a start ignore
+//! its logged headers up to height H, if one of them is at H. It is the operator's last resort.
 
 use std::collections::BTreeMap;
 use std::io;

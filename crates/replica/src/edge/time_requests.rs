@@ -1,4 +1,9 @@
-//! Rule `time.requests`. Gathers clients' salts into trees, so that any number of them cost the chain one call.
+//! **`time.requests`.** Gathers clients' salts into trees, so that any number of them cost the chain one call.
+//!
+//! Up to 1,024 salts of requests for the time wait. When there are more, the account that has most loses one.
+//! At most every 100 ms the node hashes them into a tree, and puts a time call (`calls.time`) with its root
+//! in its next batch, without admission. It answers them all from the first certified state that has that
+//! root.
 
 use tess_crypto::Hash;
 use tess_fair::{Cost, FairQueue};

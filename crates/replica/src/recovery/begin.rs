@@ -1,4 +1,12 @@
-//! Rule `start.begin`. A founder begins no chain until a governor has signed a number of this run.
+//! **`start.begin`.** A founder begins no chain until a governor has signed a number of this run.
+//!
+//! A node that began with a permit and has no block shows a number for this run in its status. It does not
+//! report under `start.restored` until a governor has signed that number. A node without peers casts no vote
+//! instead.
+//!
+//! The governor's word is a call of `begin` to the operator's manager, which the node takes itself and puts
+//! in no block. Its sender must be the network file's operator, or a key that a founding subnet's certified
+//! rows show to govern. The launcher of a local network gives the word until it has seen the network serve.
 
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::begin::Begin;

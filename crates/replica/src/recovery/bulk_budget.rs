@@ -1,8 +1,21 @@
-//! Rule `bulk.one-budget`. How fast a node may send what no round waits for: snapshots, backups and old batches.
+//! **`bulk.one-budget`.** How fast a node may send what no round waits for: snapshots, backups and old batches.
 //!
 //! Votes share the node's link with that traffic, and wait in whatever queue it builds there. So while it flows, the node pings
 //! its peers, and takes the rise in their round trips for the length of that queue. The rate grows while there is no queue, and
 //! is cut when there is one, as in LEDBAT (RFC 6817).
+//!
+//! Snapshots, backups and replays share one rate, from 1 to 125 MB/s, which begins at 6. Meanwhile the node
+//! pings its peers every 100 ms, or less often if they are far. A queue on its own link delays them all, so
+//! the *queue* is the (f + 1)-th least rise in their round trips.
+//!
+//! - If the queue is under 12 ms and half the rate was used, the rate grows by 5%, or by half until its first
+//!   cut.
+//! - If the queue is over 25 ms three times in a row, the rate is cut by 30% or more, and again while the
+//!   queue is no shorter.
+//!
+//! A *replay* is a request for batches from a peer that is 12 heights behind, while this node serves and is
+//! not stalled. It may overdraw the rate by 100 ms, and is then sent on to another peer (`batches.fetch`). A
+//! link that drops without queueing is shared by TCP alone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

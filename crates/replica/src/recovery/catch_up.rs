@@ -1,4 +1,42 @@
 //! Deciding that the chain will not bring this replica up to date, and which snapshot will.
+//!
+//! **`snapshot.when`.** A node that is not current asks for offers four times a second, and after each
+//! snapshot. Each peer may answer once, and its offer lapses after a second or when it fails to serve it. The
+//! node fetches a snapshot in three cases. It goes on executing meanwhile, and takes whichever gets there
+//! first.
+//!
+//! - It is over 20 s behind. Once execution has won a race, a snapshot must be 5 s further ahead than the
+//!   loser was, or 25 s further than the fetching took.
+//! - Its waits for blocks add up to a second, less an eighth of the block time that they gained.
+//! - f + 1 peers offer a snapshot that saves 2 billion gas, as `checkpoint.when` counts it, since a full
+//!   subnet goes on as fast as a replay. This case lapses once execution has won, or while `flow.checkpoint`
+//!   stops execution. While f + 1 peers are stalled, 1 billion always suffices.
+//!
+//! Pieces wait for the node's own blocks. So blocks that are over half full are handed to execution singly,
+//! and others in twos. While the snapshot has f + 1 sources, the replay also *pauses* once, for half of what
+//! it would take beyond its first billion gas, and at most 5 s. That is all that liars or a slow link can
+//! make it lose.
+//!
+//! **`snapshot.cold`.** Suppose that the state is larger than the memory budget, and that blocks read a
+//! record for each 80,000 of their gas. Fetching what they have changed then takes as many reads as executing
+//! them. So such a node fetches only when it is over 20 s behind, and has replayed for 10 s or more at under
+//! 1.5 times the subnet's speed. The replay then pauses for half of the gap, up to a minute.
+//!
+//! This does not apply if blocks do not come for a second after the node has found itself behind, or if f + 1
+//! peers are stalled.
+//!
+//! **`snapshot.gains`.** A node that has adopted a snapshot has kept the blocks after it, and a further
+//! download shares the state worker with their replay. So it gives that download up once it has taken 2 s,
+//! half the block time that it would save, and as long as the replay alone would have, as `checkpoint.when`
+//! counts it. The next snapshot must then be twice as far ahead, and at least 20 s. This lapses while blocks
+//! do not come, or f + 1 peers are stalled.
+//!
+//! **`snapshot.which`.** Of the pins that f + 1 peers offer, a node takes the one with most sources, counting
+//! up to n - f - 1, and among those the newest. After two seconds it keeps to that pin.
+//!
+//! Any other pin may have only liars for sources. So without such a pin, peers take turns by index: a second
+//! each, and one second more after every f + 1 turns. The download goes on if the peer whose turn it is
+//! offers that pin, and otherwise turns to the peer's newest.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,6 +1,20 @@
-//! Rule `start.joining`. Tells a disk that is empty because its network is new from one that has been lost.
+//! **`start.joining`.** Tells a disk that is empty because its network is new from one that has been lost.
 //!
 //! Like a disk's version, both are told by the names of empty files, and so is a restore. A disk without any holds a chain already.
+//!
+//! This applies to a node that began on an empty disk and is not founding the network. It also applies to one
+//! that has lost a segment of the log which its file `has-voted-N` says it had, if no later segment holds a
+//! mark. Such a node reports its mark to no peer until it has reached the rounds that f + 1 peers report,
+//! since one of those was in every quorum so far. So empty nodes cannot start each other, however many they
+//! are, and f of them can still join a bare quorum, even in round 1.
+//!
+//! This holds at every start until the node is repaired. A node without peers casts no vote instead. It is
+//! the replica that withholds the reports, so to the signers they are only lost messages.
+//!
+//! **`start.restored`.** A node that began on a backup, or with a permit to found, follows `start.joining`.
+//! But it also reports once every peer has said where it is, and it has come as far itself. So such nodes
+//! start each other only if no member has more than they do. They never outvote a survivor, whether that is
+//! running, cut off or down.
 
 use std::io;
 

@@ -1,4 +1,18 @@
 //! The certified states that peers and backups can fetch, and the blocks that must be kept to lead on from them.
+//!
+//! Every replica *pins* the first state in each 5 s of block time. It also pins one after 256 to 512 heights
+//! without a pin, so that a wrong block time cannot stop pruning. It keeps its last three pins while anyone
+//! has asked for one within 5 s, and otherwise only the newest. A checkpoint holds its state's certificate,
+//! so a restarted node has a pin too.
+//!
+//! **`pins.converge`.** Liars can choose which heights a node gets certificates for. So a node also keeps the
+//! states that it passed over just before a pin, and asks for offers at each certificate meanwhile. If a peer
+//! offers one of those, of the same 5 s, that becomes its pin.
+//!
+//! **`snapshot.leases`.** A source keeps and offers the one state that a peer is fetching, until 10 s after
+//! that peer's last word. The peer may lie, so the cost is bounded: the oldest leases end while old states
+//! pass their budget on the disk (`state.old`). Peers take turns of an hour at having their lease spared, so
+//! that liars cannot end every download. Backups may lease four states, of which none displaces another.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

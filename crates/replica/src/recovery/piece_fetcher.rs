@@ -1,4 +1,14 @@
 //! Spreads a download's requests over the peers that hold the snapshot.
+//!
+//! **`snapshot.sources`.** A source gets as many open requests as it has answered in 250 ms, from three (one
+//! for a suspect) to 32. An answer under 64 KiB counts as its fraction. The source with most places free is
+//! asked next, and equals take turns, so a slow or lying one holds up only its own requests. A request goes
+//! to a second source only when it is late. Awaited pieces are outside `peers.budget`.
+//!
+//! A response has 256 KiB or about 600 reads of the disk, each counted as 400 bytes if that is more. A source
+//! serves askers in turn, each with at most 125 MB/s divided by n - f - 1, so the sources that a node can
+//! count on fill 1 Gbit/s. It keeps an asker's last 64 requests. While over six wait, those that have waited
+//! over a second go last.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -1,4 +1,7 @@
 //! Which blocks a replica keeps, when it writes a checkpoint, and whether its disk is up to date.
+//!
+//! **`pins.restart`.** A replaying node pins its last snapshot's state again, and each pin that f + 1 peers
+//! have offered. So a long replay can write checkpoints.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

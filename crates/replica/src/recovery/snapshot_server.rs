@@ -1,4 +1,8 @@
 //! Decides when each request for a piece of a snapshot is served.
+//!
+//! **`catch-up.stalled`.** A node is *stalled* if it can execute nothing, and work has waited half a second
+//! for a certificate. The subnet may need the peer that is fetching, so the node says so, offers its newest
+//! state too, and lets one peer have its whole rate. It offers that state in any case once it is 2.5 s old.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

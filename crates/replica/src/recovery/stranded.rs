@@ -1,7 +1,20 @@
-//! Rule `epoch.skipped`. Decides when a subnet gives up the blocks between its newest state and the start of its epoch.
+//! **`epoch.skipped`.** Decides when a subnet gives up the blocks between its newest state and the start of its epoch.
 //!
 //! A backup may be older than a handover, and no node signs for an earlier epoch again. If every disk that held the blocks in between
 //! is lost, the members are *stranded*: consensus goes on from the epoch's first block, but no state leads there.
+//!
+//! A member is stranded if it can execute nothing more below the epoch's first block, and is fetching no
+//! snapshot. It tells its peers so four times a second. The report has its last header, whether it began on a
+//! backup, and its newest proof of a final block from before the handover. Once over f stranded members have
+//! begun on a backup, it follows their proofs too.
+//!
+//! When all members have then named its header for 3 s, it executes the first block on that state, with the
+//! epoch's row replaced and no change pending. It signs no header for that block, and goes on reporting until
+//! it has a later certificate. If over f members have been told not to wait for all, a quorum is enough,
+//! while no member reports a higher header.
+//!
+//! The heights in between are lost, and the last block too. So `catch-up.same-chain` ignores a last block
+//! that is known only from its proof.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,14 @@
-//! Rule `disk.retry`. What the disk has failed to read is tried again until the replica serves.
+//! **`disk.retry`.** What the disk has failed to read is tried again until the replica serves.
+//!
+//! A node that cannot read its log, a manifest or a root at its start leaves those files alone. It only takes
+//! its peers' reports until it has enough (`start.unreadable`), and then repairs itself. Until it serves, it
+//! tries a failed read again each second, and starts again if that works. Failed reads of batches are simply
+//! repeated.
+//!
+//! **`disk.repaired`.** Once the rest of its disk holds all that it must remember (`start.repaired`), a node
+//! names each unreadable range of its log in an empty file, `repaired-SEGMENT-START-END`, which is removed
+//! with the segment. Later starts take those ranges for garbled, and never append there. A new checkpoint
+//! removes an unreadable manifest or root. The node serves only after both.
 
 use std::time::Duration;
 

@@ -1,4 +1,8 @@
-//! Rule `catch-up.yields`. When a node that is catching up should leave the processors to those that serve.
+//! **`catch-up.yields`.** When a node that is catching up should leave the processors to those that serve.
+//!
+//! While a quorum is ahead of a node and not stalled, the node's state, verifier and checkpoint workers rest
+//! for twice as long as they have waited for a processor, and no vote or batch causes a poll. That ends after
+//! 6.7 s, or 20 s without a state, which is two thirds of the time in which the node should return.
 
 use std::time::Duration;
 

@@ -1,5 +1,24 @@
-//! How a replica learns that a subnet has changed its epoch, and how it enters the next epoch of its own. The rules are in
-//! docs/design/protocol.md, under "Epochs".
+//! How a replica learns that a subnet has changed its epoch, and how it enters the next epoch of its own. See
+//! docs/design/epochs.md.
+//!
+//! **`epoch.entered`.** A node syncs an epoch change outside the data folder, and tries again each second if
+//! that fails. Then it starts a new signer on the first block, under `start.ask-marks`, `start.no-finalize`
+//! and `start.repaired`. It never signs for an earlier epoch again, whatever the data folder holds. If it was
+//! serving, it goes on meanwhile.
+//!
+//! A node may pass over whole epochs, and fetch their blocks or a snapshot as after any absence. It starts in
+//! the epoch of its checkpoint, if that is later. Without a seat, it takes no part except to show the change.
+//!
+//! **`epoch.leavers`.** A node that has lost its seat answers every waiting call with `Unavailable`. It still
+//! proves the epoch's row at exactly its last height, so that clients can find the newcomers.
+//!
+//! **`epoch.erased`.** Once a node is repaired in an epoch, or knows that it has no seat in it, it erases the
+//! shares of earlier ones.
+//!
+//! **`epoch.spread`.** A node sends its peers each change that is news to it, and sends a change of its own
+//! subnet to a node of every other. It tells a peer that is behind, or that asks in an earlier epoch, which
+//! epochs it can prove. It asks whoever names a later epoch to prove it. After its first epoch, it names its
+//! own to a node of every other subnet every 5 s, since that subnet may know none of the members' addresses.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,4 +1,11 @@
 //! Rules `hints.turn` and `hints.shares`. What a replica tells busy clients, so that their calls take two trips fewer.
+//!
+//! A pool that sends 512 calls a second asks every replica for hints. A replica gives them to 64 connections
+//! of named gateways and to 64 others, of which one address may have 32.
+//!
+//! **`hints.shares`.** A replica sends its share of each header to those connections, as it does to its
+//! peers. As soon as it has executed a block, it also sends each the witness of its outcomes. It proves them
+//! again with the certificate, as usual.
 
 use std::collections::BTreeMap;
 

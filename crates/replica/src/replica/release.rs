@@ -1,4 +1,9 @@
-//! Rule `epoch.release`. When a replica gives way to a release of the next protocol version.
+//! **`epoch.release`.** When a replica gives way to a release of the next protocol version.
+//!
+//! A release runs one protocol version. Before a new version, a node writes a checkpoint, and only then makes
+//! a last block. It switches to the staged release once its checkpoint is of the last block, since that
+//! release discards the log. If it cannot reach that block, it switches once f + 1 peers have, and fetches a
+//! snapshot from them. Both releases take calls meanwhile, since each refusal lengthens a client's pause.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,12 @@
 //! The versions of the state that the state worker keeps for itself.
+//!
+//! **`state.old`.** An old state is kept for as long as a pin, a lease or a retained height has a handle on
+//! it. None goes early for want of memory. After a checkpoint, if unsaved nodes take a quarter of what the
+//! index leaves of the memory budget, all old states but the newest are spilled. Once they take three
+//! quarters, that one is spilled too, and a checkpoint is due for their sake.
+//!
+//! On the disk, the records that only old states keep have a budget: twice the checkpoint's, and 256 MiB or
+//! four memory budgets, whichever is less.
 
 use std::collections::BTreeMap;
 

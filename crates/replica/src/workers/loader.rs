@@ -1,6 +1,13 @@
-//! Rule `state.loads`. Runs tasks that read cold state on a few threads, which have the reads of many tasks at the disk together.
+//! **`state.loads`.** Runs tasks that read cold state on a few threads, which have the reads of many tasks at the disk together.
 //!
 //! A task never waits for the disk. It notes what it lacks, and is run again once that has come.
+//!
+//! Dry runs and cold proofs are such tasks, and have up to four threads each. A thread has 24 tasks, and
+//! makes all their reads in one batch. It reads through io_uring, and past the page cache unless that has the
+//! bytes. Where the system refuses either, it announces the reads and then makes them in turn.
+//!
+//! A task that has been run 12 times goes to one of eight other threads, on which it waits for its reads. No
+//! task keeps much over 256 KiB of them.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

@@ -1,6 +1,13 @@
-//! Rule `state.prefetch`. Loads the rows that a block will use, in batches, while the block is still being agreed.
+//! **`state.prefetch`.** Loads the rows that a block will use, in batches, while the block is still being agreed.
 //!
-//! Execution reads one row after another, and a disk gives several times as many reads a second when they come together.
+//! Execution reads one row after another, which takes a disk seven times as long as reading them together. So a node
+//! dry-runs a block when it logs the batches for its vote, or is within three blocks of handing the block to
+//! its replay. It runs the calls and the streams' messages against the newest version, with the calls and
+//! answers that follow within the subnet. It keeps only the rows that were loaded, so no result depends on
+//! this. Eight calls share 1,600,000 gas over all their runs.
+//!
+//! This is done after a start, and then while at least one message in four needs a record from the disk. The
+//! block waits for its dry runs, up to 3 ms for each and 200 ms in all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;

@@ -2,6 +2,22 @@
 //! what must be done to keep that short.
 //!
 //! Costs are in gas, of which a unit stands for a nanosecond.
+//!
+//! **`checkpoint.when`.** A replica writes a checkpoint:
+//!
+//! - at a turn of its own every 30 s, though it passes every second turn if over 16 MiB has changed;
+//! - when half of what the index leaves of its budget is unsaved, and without waiting for the next
+//!   certificate if all of it is;
+//! - when 16 MiB has changed and no message has run for half a second;
+//! - and when a replay would cost 1.5 billion gas. The first after a lull comes early, by an amount that
+//!   differs between nodes.
+//!
+//! A block costs its gas and 20,000 for each prefetched record, or 1.5 for each nanosecond of its time if
+//! that is less, but at least 20 a byte. Its time leaves out waits for a processor, and adds 4 µs for each
+//! prefetched record.
+//!
+//! With `flow.checkpoint` and `flow.rate`, a restart replays about 3 billion gas at most, or 4 if checkpoints
+//! take a minute, unless the work needs no admission.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,4 +1,15 @@
-//! Rule `disk.scrub`. Damage to the checkpoint is found while peers still have sound copies, and costs only what it has hit.
+//! **`disk.scrub`.** Damage to the checkpoint is found while peers still have sound copies, and costs only what it has hit.
+//!
+//! A node reads its checkpoint back at up to 2,048 records or 2 MiB a second, with a minute between passes.
+//! It reads a tenth of that while it runs 1,000 messages a second.
+//!
+//! On any damage it stops answering and reads the whole checkpoint at once, and its log's batches too. It
+//! keeps and serves every sound record, and fetches the rest, using what it has for one root to fill the
+//! holes in others. So disks that are damaged in different places repair each other, if one has lost only
+//! records that the others share.
+//!
+//! Each second it tries an unreadable record again, and repeats the pass if that works. A node without peers
+//! only reports what a scrub finds, and goes on once a pass is sound.
 
 use tess_protocol::decode;
 use tess_state::{Error, Scrub, State};

@@ -1,4 +1,13 @@
-//! Rule `snapshot.consensus-ahead`. The batches of finalized blocks that a node has fetched, and will execute only much later.
+//! **`snapshot.consensus-ahead`.** The batches of finalized blocks that a node has fetched, and will execute only much later.
+//!
+//! After half a second of a download that f + 1 peers offer, the node logs the snapshot's block, and
+//! consensus goes on from there. The node answers no client. With an old state it votes as far as the signer
+//! and `making.room` allow. With none, or a damaged one, it only follows until it has the state that it
+//! lacked.
+//!
+//! It keeps later blocks' batches in nameless files, so that its sources need not. It stops doing so while
+//! 1 GiB has come without a true piece or an executed block. The batches that it votes for stay in memory.
+//! Once those pass a quarter of its budget, or 256 MiB if that is more, it votes only for empty blocks.
 
 use std::collections::BTreeMap;
 use std::io;

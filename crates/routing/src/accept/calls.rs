@@ -2,6 +2,13 @@
 //!
 //! Neighbouring cells share most of their paths in the trie. So in this order, each descent and each copied path begins
 //! where the last one ended. The cells then run in the same order.
+//!
+//! **`calls.time`.** A *time call* is a call of `now` to the operator's manager, signed by the key whose seed
+//! is `hash("tess/time")`, with a nonce under 256 and 32 bytes of arguments. It only writes those bytes to a
+//! row that is named by its batch's author and that nonce. It takes no nonce, has no outcome and counts for
+//! no tenant. Only replicas make such calls (`time.requests`).
+//!
+//! A tenant's calls are taken by cell number, going round from the cell of its first call.
 
 use std::collections::BTreeMap;
 

@@ -2,6 +2,13 @@
 //!
 //! Each is one row, at the end of its tenant's queue. The ways to find one are kept only in memory, so a call
 //! that is in order never looks for them in the trie, and one that is early costs a single write.
+//!
+//! **`nonces.early`.** A call up to 256 nonces ahead is *early*. It waits in the state, and is accepted
+//! straight after its predecessor, even into a full inbox. A client may have one for each nonce, and 128 KiB
+//! of them for a tenant. An owner that calls its manager may have 4 MiB. Others get `NonceEarly`.
+//!
+//! **`nonces.expiry`.** A block ends by turning away early calls that have waited 20 s of running time, and a
+//! tenant's oldest beyond 8 MiB. Whoever waits for them is told.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

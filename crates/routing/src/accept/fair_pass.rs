@@ -1,8 +1,27 @@
-//! Rule `calls.share`. Shares what a block accepts of each tenant's calls between their authors, and each author's part
+//! **`calls.share`.** Shares what a block accepts of each tenant's calls between their authors, and each author's part
 //! between its cells.
 //!
 //! A lying author's calls have not been through admission, and a lying maker puts them first. So the order of a block's
 //! batches must decide nothing between authors. Tenants are counted apart, or one could use up an honest author's share.
+//!
+//! A block has a *budget* of expected gas for each tenant. Calls that do not fit get `Overloaded`. Calls to a
+//! manager do not count, and a batch without an author is the maker's.
+//!
+//! ```text
+//! budget = max(max(1.5 − the tenant's backlog, 0.5) − what this block's slices and timers bring it, 0.25), in blocks' gas
+//! rank   = the expected gas of the cell's own queue, and of this author's calls to it up to this one
+//! ```
+//!
+//! - The author that has had least goes next, with its calls of the lowest rank, so loading one cell shuts
+//!   nobody out of others. Ranks up to 250,000 are alike.
+//! - An author gets at most its share of a block's gas, as in `batches.share`. That is 1 / n, or twice the
+//!   (f + 1)-th highest *peak*, and the f busiest pool their f / n. A peak is the most that an author has had
+//!   in one block, this one included, and fades out in 4 s of running time. So liars add at most f shares to
+//!   honest calls' wait.
+//! - Once the budget is spent, or 65,536 messages wait for the tenant, an author with under 1 / n of it may
+//!   still call *lightly loaded* cells. Those are the cells whose own queue has under 64 messages, and under
+//!   a 32nd of a block's gas.
+//! - Early calls need never run, so they have a separate share.
 
 use std::cmp::Reverse;
 

@@ -1,4 +1,10 @@
 //! What messages are expected to cost (rule `calls.estimate`).
+//!
+//! **`calls.estimate`.** A call is *expected* to take its method's moving average in its cell. A cell
+//! remembers the last three methods that clients called, and a tenant 16. For any other method, a cell takes
+//! the lesser of its own average and the tenant's for that method, so costly calls throttle no other method.
+//! Other tenants' chains count in the cell's average only until it has run a chain of its own, and never make
+//! it loaded.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -1,4 +1,10 @@
 //! Lets each client's calls through to each cell once, and in nonce order.
+//!
+//! **`calls.refused`.** A call is turned away if this subnet lacks its cell, if 16,384 messages wait for that
+//! cell, if it is to a manager and from neither an owner nor a delegate, or if its tenant is suspended.
+//!
+//! **`nonces.full`.** A client's first call to a cell stores a nonce of 64 bytes. If the tenant has no room
+//! for that, the call is on trial (`quota.trial`), and gets `TenantFull` unless its handler frees as much.
 
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::Ownership;

@@ -1,4 +1,19 @@
 //! What clients are told, and for how long it is kept.
+//!
+//! **`outcomes.chunks`.** A block's outcomes lie in chunks of about 1 KiB, in the order of their calls. One
+//! that was early or on trial comes last in the block that accepted it.
+//!
+//! **`outcomes.maker`.** Each chunk begins with its block's maker and that node's incarnation. Whoever keeps
+//! those can ask later whether a restore has lost the block, whatever the clocks said.
+//!
+//! **`outcomes.pruned`.** Outcomes last 90 s of running time. A subnet that cannot certify makes only empty
+//! blocks (`making.room`), so none is pruned uncertified. A block with large outcomes also lists their ids
+//! and places, so that a starting replica need not read the replies.
+//!
+//! **`outcomes.bytes`.** Outcomes count against no quota (see journal/outcome-bytes.md). Instead a block
+//! starts no more turns once its replies have 64 MiB for each second of running time that it adds. That limit
+//! is at least 16 KiB, and at most 2 MiB. So a state holds under 6 GiB of replies, which tenants share as
+//! they do gas.
 
 use std::time::Duration;
 

@@ -1,4 +1,15 @@
 //! A tenant's pass policy, and the caps on the nonces of callers without a pass. A pass's signature is checked with its batch.
+//!
+//! **`calls.guests`.** A valid batch carries each call's pass, with the key that signed it. A caller is a
+//! *guest* unless it is the owner, or that key is the tenant's issuer and the pass is valid at the block's
+//! time.
+//!
+//! - A tenant that requires passes turns guests away (`PassRequired`, `BadPass`). It turns away either all of
+//!   them, or their first calls to a cell once such nonces take `guest_nonce_bytes`.
+//! - Guests' nonces may take half of any tenant's storage quota, so that its owner keeps room to deploy. Past
+//!   that, each of the n authors gains one place every n seconds of block time, which it may save up for an
+//!   hour. Its other calls get `TenantFull`. This *trickle* counts against no quota. Nodes share it between
+//!   addresses (`admission.new-keys`), so a flood of keys keeps no newcomer out.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,9 @@
-//! Rule `quota.trial`. While many calls wait for room, a new one is run and undone first, and accepted only if it need not wait.
+//! **`quota.trial`.** While many calls wait for room, a new one is run and undone first, and accepted only if it need not wait.
+//!
+//! As many calls may wait as may be in flight, but at least 64, and at most 4,096 for a cell and 16,384 for a
+//! tenant. Further calls are *on trial*: they join the inbox without taking their nonces, and are run and
+//! undone. One that would wait, or finds no gas, gets `Overloaded`. Any other is accepted and run at once, so
+//! a call that needs no room is not turned away.
 
 use tess_protocol::api::Rejection;
 use tess_protocol::{Caller, Nonce, SignedCall, keys};

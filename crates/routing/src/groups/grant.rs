@@ -1,7 +1,11 @@
-//! Rule `groups.grant`. How much of what its tenant has left one group may take.
+//! **`groups.grant`.** How much of what its tenant has left one group may take.
 //!
 //! The grants add up to no more than that, so whatever they allow, the quotas would have allowed in any order. A grant refuses
 //! nothing: what needs more is left to the block, which has the exact counts.
+//!
+//! Each group is *granted* an equal part of what is left of five things: storage, guests' nonces, room for
+//! replies, the tenant's part of each stream, and calls in flight below the reserve. The last is less one for
+//! each waiting call.
 
 use tess_protocol::{SignedCall, SubnetId, TenantId};
 

@@ -3,6 +3,15 @@
 //! A group is a [`BlockContext`] of its own, with a fork of the state, its cells and a copy of their tenant's account. It sees
 //! nothing that another group does, so no result depends on threads. It follows the same rules by the same code as the whole
 //! block, but only where they involve no other cell. All else it leaves to the block, which goes on serially afterwards.
+//!
+//! **`groups.serial`.** A group leaves to the ordinary turns whatever involves more than one cell and its
+//! grant. Such a message stays first in its inbox, and the group runs no more of that cell.
+//!
+//! | Left | When |
+//! |---|---|
+//! | a call, unaccepted | it is early, an early call follows it, or its first nonce is past the grant or is a guest's under a pass policy |
+//! | a message, unrun | another tenant sent or awaits it, its return stack is full, its cell is deleted or migrating, its module is not resident, or it is a failure whose line in the log might pass the grant |
+//! | a message, run and undone | it would pass the grant, met a quota, would wait for room, or is an answer whose handler failed |
 
 mod grant;
 mod plan;

@@ -1,7 +1,14 @@
-//! Rule `groups.plan`. Which cell is in which group.
+//! **`groups.plan`.** Which cell is in which group.
 //!
 //! A group has ranges of numbers, and not a list of cells. So any cell that a message wakes has a group already, and groups
 //! share few nodes of the trie.
+//!
+//! A tenant has a group for each 4,000,000 of expected gas. Its cells' numbers are cut into ranges of about
+//! equal gas, eight for each group, and each range goes to the group that has least. Its manager is in no
+//! group, and nor is a cell whose messages wait, or are held or deferred.
+//!
+//! A tenant has no groups while it is suspended, is past its storage quota, has all new calls on trial, or
+//! has 1,024 held or deferred queues.
 
 use std::ops::RangeInclusive;
 

@@ -1,4 +1,9 @@
 //! Which cells had messages left after the last block, and which have too many (rule `gas.congested`).
+//!
+//! **`gas.congested`.** A cell or tenant is *congested* when its backlog is a quarter of its limit, or is
+//! expected to take 3 blocks' gas (a tenant's, 6). Ingress then refuses its calls, except to a congested
+//! tenant's manager and lightly loaded cells. Messages in other tenants' chains count only towards the
+//! tenant's number of messages.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;

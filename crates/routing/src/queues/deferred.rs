@@ -4,6 +4,18 @@
 //! Its later ones join that queue, which keeps their order. They count against their tenant's storage and hold no room for calls,
 //! so the queues are bounded and cannot deadlock on room. A state from before version 14 may also have queues of managers' answers.
 //! Those may be far longer than any quota, so each goes on working in the same way until it is empty.
+//!
+//! **`timers.defer`.** A shortage *defers* a timer. Its run is undone, outside `seq`, and the cell's log says
+//! why.
+//!
+//! | Shortage | When |
+//! |---|---|
+//! | storage | a timer's handler would pass the quota, and has added more than the timer took |
+//! | room | a timer's forward finds none, or a handler is told so and then does not commit |
+//!
+//! Each block goes round a tenant's cells with such queues, until it has woken 1,024 or passed over 64. It
+//! retries, once, those whose shortage has passed or whose module has changed. Every 5 s of running time it
+//! instead retries one, in turn, regardless. Deferred timers wait without limit, since a quota can be raised.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;

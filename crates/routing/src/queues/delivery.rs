@@ -1,4 +1,9 @@
 //! Takes what cells send to its inbox or its stream, and each answer back to whoever waits for it.
+//!
+//! **`gas.routing`.** Routing charges for its rows, for a call to another tenant's cell, and 64 for each byte
+//! put in a stream or an outcome. A handler whose sends would pass a message's gas is out of gas. A return
+//! stack's handler names and contexts are charged, in each stream, to the tenant that pushed them, or only to
+//! the block if that has no account here.
 
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, Verdict, keys};
 use tess_state::PREFETCHED_KEYS;

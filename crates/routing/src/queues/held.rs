@@ -3,6 +3,11 @@
 //! A chain whose later step fails keeps what its earlier steps did, such as taking a buyer's money. So while a tenant
 //! cannot run its later steps or its timers, they are moved from its inboxes to queues of their own. Each cell takes
 //! from those before its inbox, so they keep their order, and they hold up nothing that can be run or refused meanwhile.
+//!
+//! **`quota.held`.** No quota or suspension fails an answer, or a call that follows one. While a tenant's
+//! overdraft or grace (`gas.operator`) is spent, answers to its cells and calls from them are *held*,
+//! unanswered and outside `seq`. Later they run before the inbox. Meanwhile clients' calls overtake them, so
+//! that a full tenant can make room, and other tenants' calls fail.
 
 use std::collections::BTreeSet;
 

@@ -2,6 +2,19 @@
 //!
 //! The front of a queue is in the state, left there by earlier blocks. What arrives in this block stays in memory, and is
 //! written only if it is still there at the end.
+//!
+//! **`inbox.turns`.** A tenant that floods a cell must hold up only itself. So an *inbox* has several queues,
+//! each first in, first out:
+//!
+//! | Queue | Holds | Counts towards `calls.refused` and `gas.congested` |
+//! |---|---|---|
+//! | own | clients' calls, timers, and the tenant's own chains | yes |
+//! | forwarded | what the tenant sends in another's chains, and whatever the same cells send meanwhile | yes |
+//! | one for each other tenant | all that it sends. At a manager, its own tenant's cells have one too | no |
+//!
+//! Queues take turns by the gas that they have used, and save none up. A message of the first two counts for
+//! 1,000,000 at most, so those keep about one turn in five. A forwarded message overtakes none of the own
+//! queue. Messages that wait, or are held or deferred, leave the inbox.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,6 +2,44 @@
 //!
 //! Such a message has been run and undone. Its sender's later messages to the cell wait behind it, and all others go past.
 //! This file puts messages in their lines, and takes them out.
+//!
+//! **`quota.waiting`.** `Busy` uses up a nonce, so it is not for a subnet that is merely popular. Towards
+//! such a subnet, a client's call without room is undone, leaves no trace in `seq`, and *waits*. Only that
+//! client's later calls to the cell wait behind it.
+//!
+//! The call runs again when there is room or trouble, or when waiting is in vain. It then takes what room
+//! there is, or fails. Waiting is in vain if the tenant is suspended, its storage stops new chains, the call
+//! needs over a whole quota, or 10 minutes of running time have passed.
+//!
+//! - *Order.* A cell's calls get room towards a subnet in their order of acceptance. A freed place is offered
+//!   to the tenant's cells in turn. A call that has lost a turn ignores reserves and order. It has lost one
+//!   if it was first when a place was taken for another tenant's chain or for a cell's call that had waited,
+//!   or if its turn has come towards two subnets in succession.
+//! - *Reserves.* Clients' calls leave the last eighth of a cell's quota to handlers that cannot wait. A
+//!   cell's *share* is a quarter of the tenant's quota divided by its cells, and at least 1. Once a cell has
+//!   its share in flight, clients' calls also leave the tenant's last quarter. Once it has that in flight to
+//!   an overdrawn subnet, they stop at half of `quota.overdrawn`. No reserve applies towards a subnet in
+//!   trouble, so `Busy` always means a full quota.
+//! - *Probes.* An awaited subnet that owes nothing, and has been silent for 2 s, is sent an empty slice.
+//!
+//! **`waiting.cells`.** Another cell's call waits too, with that cell's later messages behind it. It keeps to
+//! no reserve, and time alone does not fail it. While an answer waits behind it, it has twice the quotas.
+//!
+//! **`waiting.callbacks`.** A *callback* is an answer with an empty return stack. One that is told of no
+//! room, and does not commit, waits as a cell's call does. It also waits for a subnet in trouble.
+//!
+//! - It keeps its place in its cell's quota, so that cell's new chains stop before callbacks pile up. It
+//!   gives up its place in its tenant's quota, so that no other cell's chains stop, until the tenant is
+//!   524,288 past the base of `waiting.ceiling`.
+//! - It has twice the quotas if a call or an awaited answer is behind it. It overdraws at once if it needs
+//!   over a whole quota, or its cell is deleted.
+//!
+//! **`waiting.retry`.** A waiting callback runs again when it is first in line and its cell's module has
+//! changed. Every 5 s of running time, one of each tenant's runs again regardless, in turn.
+//!
+//! **`waiting.terms`.** These rules depend on a message's *terms*: what it is, and what is behind it. So
+//! messages from different cells stand in one line only if their terms are the same. Among the messages that
+//! block others, the one that needs least room is also retried.
 
 mod index;
 mod overdraft;

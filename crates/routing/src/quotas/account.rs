@@ -1,4 +1,16 @@
 //! What a tenant may use of this subnet, and what it does use.
+//!
+//! **`quota.release`.** Every 5 s of block time, a tenant whose messages are held gets 100,000,000 of grace
+//! gas, or 1 KiB of overdraft, and its cells take turns to run first. So every finite chain is answered
+//! unaided, and an endless one gets about a 60th of the subnet's gas. A message that passes the grace by over
+//! its own gas limit puts off the next renewal in proportion.
+//!
+//! With each 64 MiB renewed, renewals come half as often, until the tenant frees as much. They add up to
+//! about 420 MiB in a year, and under 1 GiB in a century.
+//!
+//! **`gas.streams`.** A stream is priced as carrying 512 KiB a block, of which a tenant's part is its
+//! `assured_gas` over a block's limit. Its further bytes cost 17 times as much, though this never undoes a
+//! handler.
 
 use std::collections::BTreeMap;
 

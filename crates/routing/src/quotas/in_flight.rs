@@ -1,4 +1,26 @@
 //! Room for new chains of calls. No later step of a chain ever needs it.
+//!
+//! **`quota.in-flight`.** A call is *unanswered* until its answer leaves the caller's inbox. Such calls are
+//! counted for each cell and tenant (but see `waiting.callbacks`), towards each subnet, their own included.
+//! Forwards in another tenant's chain are not counted, since that chain's first call stays counted.
+//!
+//! **`quota.new-chain`.** A `send` starts a chain, and so does a forward from a client's call or a timer.
+//! That needs *room*: both the cell's count and the tenant's must be under their quotas. Otherwise the `send`
+//! is refused, or the forward undone.
+//!
+//! A handler that is so undone, or that then ends as busy, fails with `Busy` only if the subnet that it
+//! called is *in trouble*. Otherwise the call waits (`quota.waiting`, `waiting.cells`). Timers and later
+//! steps never fail for this (`timers.defer`, `quota.late-sends`).
+//!
+//! A subnet is in trouble if it owes acknowledgements, and no header of its last 5 s has moved a stream.
+//! Those are seconds of running time. After a gap of 5 s between blocks they begin anew, unless they had run
+//! out.
+//!
+//! **`quota.later-step`.** Any other forward is a *later step*. It is counted, and may overdraw, but needs no
+//! room.
+//!
+//! **`quota.overdrawn`.** A cell or tenant whose overdrafts add up to twice its quota starts no chain towards
+//! any subnet.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;

@@ -1,4 +1,8 @@
 //! What each tenant may use of gas, storage, memory and calls in flight, and what it does use.
+//!
+//! **`gas.debt`.** The disk's price has no limit. A message that costs over a block's gas leaves its tenant
+//! in *debt*. Even if it is alone, the tenant then gets no turn for as long as that gas takes at its
+//! `assured_gas`, or at a quarter of a block's gas if that is more. After that its manager goes first.
 
 pub(crate) mod account;
 pub(crate) mod in_flight;

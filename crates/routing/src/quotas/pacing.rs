@@ -1,4 +1,4 @@
-//! Rule `quota.paced`. Paces the calls that a tenant's cells forward for another tenant.
+//! **`quota.paced`.** Paces the calls that a tenant's cells forward for another tenant.
 //!
 //! All that one cell sends to another keeps its order, so the next cell cannot put its own tenant's work ahead of those.
 //! They are therefore let in only as fast as they are answered, which keeps the queue that they make to about a second.
@@ -6,6 +6,18 @@
 //! A chain that is stuck beyond the next cell is not in that queue, but looks the same from here. So old forwards count
 //! only against the cells whose own are old. Recent ones count against all, so that more cells win no more room. So do
 //! old ones past a bound, or cells that took turns at being late could lengthen the queue for ever.
+//!
+//! For each other tenant and each subnet, a cell may have as many forwards in flight as were answered in the
+//! last second, and 32 more, but at most 256. Further calls are undone and wait, with their cell's later
+//! messages behind them. They hold room, so the one that has waited longest goes on in each block with gas
+//! for it, and none waits for a subnet in trouble. Once released they use their tenant's turns at the inbox.
+//!
+//! A forward is *old* unless it was made in this second of running time or the last. A chain's first cell is
+//! *late* while it has more in flight in that pace than were forwarded for it in those two seconds. A late
+//! cell's calls count all that is in flight. Other cells' calls overtake them, and count what is not old. Old
+//! forwards may be a queue, so those calls also count all but 256 of the old ones that took room in the pace,
+//! and at most 256 for any cell. Waiting cells take turns. So one cell's stuck chains slow no other, and many
+//! cells queue some hundreds at most.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, SubnetId, TenantId, Time};

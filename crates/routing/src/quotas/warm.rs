@@ -3,6 +3,18 @@
 //! What a replica really has in memory is its own affair, so no price can follow that. Instead each tenant has a share of
 //! memory. For one that stores more, the state lists the leaves that it has fetched last, up to that share. The list is
 //! first in, first out, so using a leaf that is listed writes nothing.
+//!
+//! **`gas.disk`.** Tenants share half of the subnet's *stated memory* (2 GiB by default) equally. None has
+//! more than it stores, and the others get the rest. The leaves that the state lists for a tenant past its
+//! share are *warm*: they are those last fetched or written.
+//!
+//! An access pays 20,000 if its key's leaf is not listed, or that much for each level past 64. So does a
+//! message to an unlisted cell. The hashes fix the leaves, so no node's pages or cache affect a price. While
+//! the list is short of the share, those prices are multiplied by (stored − share) / (stored − listed), which
+//! is the chance that a leaf is on the disk.
+//!
+//! The prices of the disk, of compiling and of instances are outside a message's own limit, so no ending
+//! depends on them.
 
 mod cell;
 

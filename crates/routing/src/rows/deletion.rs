@@ -1,7 +1,14 @@
-//! Rule `delete.drain`. A deleted cell takes no more calls, but keeps its row until the answers to its own calls have run.
+//! **`delete.drain`.** A deleted cell takes no more calls, but keeps its row until the answers to its own calls have run.
 //!
 //! An answer carries the duty to answer someone else, so it must find its cell. Once nothing can come, the row goes, and with
 //! it all that a client can read. Execution then frees the other rows over many blocks.
+//!
+//! Deletion frees a cell's name and its place in the quota. Calls to it, even waiting ones, get
+//! `UnknownCell`, and its timers are dropped. Answers still run, and its row goes once it has no message or
+//! unanswered call.
+//!
+//! Only that frees its storage. So its answers are not held until the tenant has passed its overdraft by
+//! 8 MiB, and by 17 KiB for each call that was in flight at the deletion.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::keys::KeyRange;

@@ -1,4 +1,7 @@
 //! The rows that are the replicas' own business. Those that clients read are in [`tess_protocol::keys`].
+//!
+//! A value has at most 1 MiB. The ledger, a cell's row and a stream's lanes grow with the tenants, so they go
+//! on in further values. See journal/bugs/bug-111-rows-too-large-to-store.md.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;

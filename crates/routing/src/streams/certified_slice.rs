@@ -1,4 +1,7 @@
 //! A certified slice is a proof of one stream's head and of some of its slices (rule `slices.certified`).
+//!
+//! **`slices.certified`.** A *certified slice* is an endorsed header, and a witness of one stream's head and
+//! any of its slices.
 
 use std::ops::Range;
 

@@ -3,6 +3,17 @@
 //! A stream is one queue, so whatever is in it delays all that comes later. No price can prevent that, because the
 //! destination takes a fixed amount from all of its streams together, and the sender does not know what the others
 //! carry. So a tenant may have only so many bytes unacknowledged, and the rest wait here, in a queue of its own.
+//!
+//! **`slices.window`.** What is beyond a tenant's *window* waits in order, in the tenant's *lane* at the
+//! source, and nothing fails.
+//!
+//! ```text
+//! window = min(1, assured_gas / a block's gas) × min(4 MiB, 12 MiB / (subnets − 1)), and at least 4 KiB
+//! ```
+//!
+//! So a default tenant can put at most 3 MiB (five blocks), and one message a stream, in one subnet's way.
+//! Its messages to other tenants have a second lane, with at most 512 KiB in all streams into a subnet, since
+//! those tenants can fill it with answers.
 
 use std::collections::BTreeMap;
 

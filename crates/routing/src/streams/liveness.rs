@@ -1,4 +1,13 @@
 //! Which other subnets are in trouble, as far as their streams show (rule `quota.new-chain`).
+//!
+//! **`waiting.outage`.** An *outage* is this subnet, or a peer, finding another subnet in trouble. The chains
+//! that hold a tenant's room may have gone anywhere. So every subnet is probed once a client's call has
+//! waited 5 minutes, or while a cell's call waits, and no wait ends within 10 minutes of an outage.
+//!
+//! A subnet that finds an outage says so in its streams' heads, with a bit for each *stuck* tenant's number,
+//! modulo 64. A tenant is stuck if it has chains in flight to a subnet in trouble, or if a stuck tenant's
+//! cells hold or have forwarded its calls. A subnet reports only the tenants of which that is true on it, and
+//! ignores the last report of a peer that is in trouble.
 
 use std::time::Duration;
 

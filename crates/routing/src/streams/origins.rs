@@ -1,7 +1,15 @@
-//! Rule `slices.origins`. Which slices a subnet has taken from a peer, whatever their numbers were and whatever the clocks said.
+//! **`slices.origins`.** Which slices a subnet has taken from a peer, whatever their numbers were and whatever the clocks said.
 //!
 //! A subnet goes back only by starting its nodes, so all that one run of a maker's process made lies on one history, and is taken in
 //! order. The receiver therefore notes only how far it has got in each run.
+//!
+//! Each slice names its *run* and its position there. A run is the blocks of one incarnation of a maker,
+//! between two pauses of 2 s in the chain. A subnet notes how far it has got in the last 1,025 runs of each
+//! of a peer's makers. A slice of a forgotten run is sent again.
+//!
+//! Slices of version 15 or older have only dates. Such a slice counts as taken if it is no later than the
+//! last that the peer took, and lies in none of the peer's *gaps*. Those are up to 256 spans of 2 s or more
+//! between the dates that it took.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;

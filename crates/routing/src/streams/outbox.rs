@@ -1,4 +1,14 @@
 //! Takes the peers' slices, and cuts a block's messages into this subnet's own.
+//!
+//! **`slices.numbered`.** A block's messages for each other subnet become *slices* of at most 64 KiB,
+//! numbered from 0 without gaps.
+//!
+//! **`slices.acknowledged`.** A stream's head says how many slices its subnet has taken, and the peer frees
+//! those. An acknowledgement is itself neither queued nor acknowledged, so idle streams fall silent.
+//!
+//! **`slices.whole`.** A whole slice must decode as calls and answers from the source's cells to this
+//! subnet's. If it does not, that one direction stops before it. The state records nothing, so a release that
+//! can decode the slice resumes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;

@@ -2,6 +2,11 @@
 //!
 //! The restored subnet asks a question, the peer writes its answer in its state, and a proof of that row comes back. The operator
 //! carries both, since the streams have stopped. No clock is involved.
+//!
+//! **`realign.proof`.** A false or outdated head would drop messages. So a first call of `realign` returns a
+//! question, with a number from its block's hash and up to 1,024 runs of the unacknowledged slices.
+//! `answer_realign` has the peer write that in its state, with its head and its position in each run. The
+//! next `realign` for that peer uses the question up, and must bring a certified proof of its answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::Verifier;

@@ -2,6 +2,11 @@
 //!
 //! The peer would take the new slices for ones that it has had, and acknowledge them. So each slice bears a stamp, and the stamp
 //! of the slice before it. A subnet takes only a slice that follows the last that it took, and frees only what the peer has truly taken.
+//!
+//! **`slices.stamps`.** A slice's *stamp* comes from its block's hash. A certified slice is ignored if its
+//! head acknowledges a stamp that this subnet did not give that number. Such streams stop, and free nothing,
+//! until the operator calls `realign` on the restored subnet. That frees the slices up to the last that the
+//! peer has taken, moves the others to follow the peer's last, and skips those that the peer has freed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{SubnetId, encode};

@@ -1,4 +1,5 @@
-//! Rule `socket.early-read`. A read in the socket's URL is served a round trip before the client could have sent it.
+//! **`socket.early-read`.** A read in the socket's URL is served a round trip before the client could have sent it.
+//! It is one `Query` request, in hex, in the parameter `read`, and is answered as soon as the socket is open.
 
 use tess_protocol::api::Request;
 use tess_protocol::{Malformed, decode, encode};

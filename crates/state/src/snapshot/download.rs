@@ -1,4 +1,12 @@
 //! The client's side: what to ask for next. Whom to ask, and when to ask again, is for the caller to decide.
+//!
+//! **`snapshot.pieces`.** A piece is checked against the root, and must be of the kind asked for. The node
+//! fetches only subtrees that differ from its state and its earlier downloads, which it finds by *outlines*
+//! of up to 127 branches.
+//!
+//! A download is saved as it goes, in *partial tries*, and starts again once it has fetched four times the
+//! largest of them. Beside a checkpoint that cannot be opened, a *repair record* names them in place of a
+//! manifest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,30 @@
-//! Rule `streams.carriers`. With many busy streams, each node carries its share of them in batches that any maker names.
+//! **`streams.carriers`.** With many busy streams, each node carries its share of them in batches that any maker names.
+//!
+//! Each slice in a maker's own batch costs every node n - f signature checks, and the maker n - 1 copies. So
+//! each stream gets a *carrier* in either of two cases:
+//!
+//! - The subnet has over 25 *busy* streams, which are those that have been taken from in the last 16 blocks.
+//! - The streams have more for a block than a maker's widest window, counting at most 128 KiB of each. An
+//!   overloaded subnet then sheds new calls, and keeps up with those that have begun elsewhere.
+//!
+//! The carrier is the node whose index is the sum of the two subnets' numbers, modulo n. The streams of a
+//! node whose votes are overdue, or that is catching up, are spread over the others. Nodes need not agree on
+//! carriers, since a slice that comes twice is ignored.
+//!
+//! A carrier renews its credit as soon as that is spent, at most once for each executed block. When its calls
+//! are due for a block (`batches.seal`), it checks its new slices and seals them in a second batch. That
+//! batch has at most the node's part of 640 KiB for each 50 ms of the pace, and this limit is between 32 and
+//! 128 KiB. The carrier seals none while 8 such batches wait.
+//!
+//! Any maker names such a batch. It is shared, acknowledged and checked like one of calls, with each
+//! signature counted as a call. It names the key for each signature, so that its verdict depends on its bytes
+//! alone (`epoch.slices`). Every block then takes from every stream, and a crossing takes one trip longer.
+//!
+//! **`streams.spread`.** A carrier may lie, so makers still ask for each stream, in every third block. The
+//! maker of block h asks for the stream from subnet s if 3 divides h + s, or if neither of the last two
+//! executed blocks has taken from it. It asks once, for one answer. Its own batch takes only what goes beyond
+//! the carriers' batches in its block and its chain. It believes those unchecked, since a false one convicts
+//! its author. While the subnet is idle, every maker asks for every stream.
 
 use std::time::Duration;
 

@@ -1,4 +1,8 @@
-//! Rule `streams.choice`. Which of the slices that a node holds go into its batch.
+//! **`streams.choice`.** Which of the slices that a node holds go into its batch.
+//!
+//! A maker puts in its block the certified slices that take each stream on from where the chain leaves it, up
+//! to its window. It checks their endorsements only then, and cuts each witness down to the head and the
+//! slices that the chain lacks and that fit.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

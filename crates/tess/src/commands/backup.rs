@@ -1,4 +1,8 @@
 //! `tess backup`, `tess verify` and `tess restore`.
+//!
+//! **`backup.complete`.** A backup that succeeds holds every call that was saved before it began, even if its
+//! source lags or lies. For that it must reach n - f nodes. Otherwise it copies the state all the same, and
+//! fails.
 
 use std::env;
 use std::path::{Path, PathBuf};

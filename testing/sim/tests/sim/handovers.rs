@@ -1,4 +1,4 @@
-//! The rules of docs/design/protocol.md under "Epochs". The simulator's observer also sees to it that no block after a last one is final.
+//! The rules of docs/design/epochs.md. The simulator's observer also sees to it that no block after a last one is final.
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -1,5 +1,5 @@
 //! Two of four nodes are wiped in turn, within one round that a hostile network holds open.
-//! See "Old disks" in `docs/design/protocol.md`.
+//! See "Old disks" in `docs/design/safety.md`.
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -1,10 +1,17 @@
-//! Rule `links.datagrams`. On a long link, a round's messages go as UDP datagrams with parity. TCP takes a round trip to repair a lost
+//! **`links.datagrams`.** On a long link, a round's messages go as UDP datagrams with parity. TCP takes a round trip to repair a lost
 //! packet, and holds up everything behind it meanwhile. Nothing is sent again here, since replicas recover from any loss.
 //!
 //! The datagrams belong to one TCP connection. They go between the same two addresses and ports, so there is nothing to configure, and no
 //! socket that strangers can reach. Their keys are exported from its TLS session. See journal/datagrams.md.
 //!
 //! A datagram is its number, as a little-endian `u64`, and then a [`Body`] that is sealed with ChaCha20-Poly1305 under that number.
+//!
+//! Where a link within a subnet has a round trip of 50 ms or more, batches, blocks, votes and shares go as
+//! datagrams. For every 16 there is one more, which repairs a loss. Each counts against `peers.budget`.
+//!
+//! A link is probed five times a second while it has such messages, and uses TCP while no answer comes. It
+//! also uses TCP for 2 to 64 s after it has lost a twentieth of its datagrams, been half a second late, or
+//! been offered over 2.5 MB a second.
 
 mod breaker;
 mod parcels;

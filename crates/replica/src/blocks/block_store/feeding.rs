@@ -1,4 +1,9 @@
 //! Hands finalized blocks to execution in order, and has their batches ready by then.
+//!
+//! **`headers.skips`.** A skip block changes nothing in the state but the row that holds the last block. So
+//! of a series of them that is over 256 heights below the newest final block, a node executes only the last,
+//! an upgrade's stop, any whose state is to be pinned (`pins.restart`), and any whose header binds
+//! (`headers.binding`).
 
 use std::sync::Arc;
 

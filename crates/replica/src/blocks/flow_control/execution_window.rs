@@ -1,8 +1,23 @@
-//! Rule `making.room`. A block may carry a payload once those a *window* of heights below it have been executed.
+//! **`making.room`.** A block may carry a payload once those a *window* of heights below it have been executed.
 //!
 //! A window's rounds therefore last at least as long as one block's finalization and execution together. It must hold the blocks
 //! that are on their way to being final, or distance and execution add up. Any more would only queue in front of execution.
 //! See journal/execution-window.md.
+//!
+//! A node has *room* for a payload at height h if it has executed every finalized payload up to h - 2, at
+//! most 4 executed heights wait for a certificate or an endorsement, and its log holds at most 64 MiB of
+//! batches above the finalized height. Without room it makes only empty blocks. So rounds stretch by
+//! themselves to the speed of execution, for liars and honest makers alike.
+//!
+//! Over long distances more blocks are on their way to being final, and that window of 2 grows, up to 4:
+//!
+//! ```text
+//! window = 2 + (two round trips - the pace) / max(a round trip, the pace, what a recent block took, its gas as nanoseconds), rounded
+//! ```
+//!
+//! In a subnet of width 2 or more, or at a pace of 75 ms or more, it is also 4 while the last block, and the
+//! last few on average, used at most half of their gas (three quarters at width 8). It is 2 while a
+//! checkpoint holds execution back.
 
 use std::time::Duration;
 

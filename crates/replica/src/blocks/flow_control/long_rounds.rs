@@ -1,7 +1,14 @@
-//! Rule `gas.long-rounds`. When a block should have more than the usual gas.
+//! **`gas.long-rounds`.** When a block should have more than the usual gas.
 //!
 //! Rounds are also long when execution or a checkpoint is slow, and more gas would then make them longer still. So a node
 //! wants more only while its execution idles. See journal/gas-for-long-rounds.md.
+//!
+//! Distance must not ration gas. So the limit is 150,000,000 (*a block's gas*) for each 200 ms since the
+//! parent: at least once that, and at most three times. `calls.share` grows with it.
+//!
+//! A maker asks for more only while rounds average 160 ms and a quarter of a block's gas, its execution idles
+//! for 30% of them, and its checkpoint is not late. For a voter those figures are 80 ms, a 16th and 10%.
+//! Otherwise the voter waits for f + 1 votes, so liars cannot load a slow subnet.
 
 use std::time::Duration;
 

@@ -1,4 +1,15 @@
-//! Rule `flow.rate`. How few calls the subnet should admit while too many of its nodes wait for their checkpoints.
+//! **`flow.rate`.** How few calls the subnet should admit while too many of its nodes wait for their checkpoints.
+//!
+//! Slowed execution would still lengthen the replay for as long as a checkpoint takes. So a slowed node that
+//! is serving asks its peers, twice a second, to hold calls to a rate. The rate is 225 million gas a second.
+//! It halves when the node's replay reaches 3.45 billion, and again for each 75 million more, down to 3.5
+//! million. The node stops asking at 5 billion, when a restart would be late anyway. A hung checkpoint
+//! reaches that after about eight minutes of load.
+//!
+//! While f + 1 nodes ask, each node takes the (f + 1)-th lowest rate as a ceiling on `admission.pace`.
+//! Tenants and nodes each have their fair share of it, or their recent one. The ceiling is at least a quarter
+//! of what the subnet has just been running, since timers and chains of calls need no admission. It never
+//! keeps a node from admitting one call of each tenant in 3 s. What has been admitted runs as before.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

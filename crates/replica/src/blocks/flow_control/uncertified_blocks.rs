@@ -1,4 +1,17 @@
-//! Rule `flow.certificates`. How much a replica has executed that no certificate lets it forget.
+//! **`flow.certificates`.** How much a replica has executed that no certificate lets it forget.
+//!
+//! Only a certified state lets a node free batches or prune its log, and every share and certificate may be
+//! late. So a node counts the blocks after the newest certified state that it holds, each for its batches and
+//! 4 KiB. Once they come to its memory budget divided by four, or 256 MiB if that is more, it executes
+//! nothing and votes only for empty blocks. Late answers then find their headers still waiting, or the node
+//! fetches a snapshot (`snapshot.when`). There are two exceptions:
+//!
+//! - It goes on if it has a certificate within four heights, or one for a height ahead (`pins.restart`). It
+//!   asks for that of its finalized height four times a second, since its peers may have none for the heights
+//!   that it has executed.
+//! - It executes on if the subnet may need its share. That is so if no payload has been finalized for 2 s,
+//!   and either f + 1 peers are stalled (`catch-up.stalled`) or it has no peers. After restarts, only the
+//!   newest block may be able to get a certificate (`signer.one-header`).
 
 use std::collections::VecDeque;
 

@@ -1,5 +1,10 @@
-//! Rule `proofs.cold`. A proof that needs the disk is made by a [`Loader`], so that it holds up neither the clients'
+//! **`proofs.cold`.** A proof that needs the disk is made by a [`Loader`], so that it holds up neither the clients'
 //! sockets nor other proofs.
+//!
+//! Proofs are made from certified versions of the state while later blocks run, and neither waits for the
+//! other. A read or a subscription that meets a node which is not in memory is proved on another thread
+//! (`state.loads`). At most 128 are under way, and the rest wait in their accounts' turns (`proofs.fair`).
+//! Outcomes are proved in place, since they have just been written.
 
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};

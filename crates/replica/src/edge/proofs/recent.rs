@@ -1,4 +1,7 @@
-//! Rule `proofs.once-a-height`. A crowd reads the same few ranges, so a proof is kept until the next height is certified.
+//! **`proofs.once-a-height`.** A crowd reads the same few ranges, so a proof is kept until the next height is certified.
+//!
+//! A node keeps the proofs of up to 128 sets of ranges that are read repeatedly, and makes each again only
+//! for a new certificate. Its bytes still count against each reader's account.
 
 use std::hash::BuildHasher;
 

@@ -1,4 +1,11 @@
 //! The heights that are kept for clients that read a large range page by page.
+//!
+//! **`proofs.paging`.** A height is retained for paging only when a client asks, and at most four are in a
+//! second. Each page renews it for 10 s, up to 2 minutes, but only 16 heights outlive their first 10 s.
+//!
+//! A height counts against the address that renews it, and against the one that a gateway names as its
+//! reader. The address with most gives one up, and among equals the oldest stay. A named gateway's readers
+//! keep 8 in any case, and together count as three addresses.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

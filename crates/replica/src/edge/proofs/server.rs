@@ -1,4 +1,12 @@
 //! Takes requests for proofs, and shares time and memory between their accounts.
+//!
+//! **`proofs.fair`.** A proof is made only when its connection is open and has read what it was sent.
+//! Accounts take turns by the bytes that they have had proved. Their waiting requests, subscriptions and
+//! outcomes share 32 MiB, beyond 8 KiB for each connection.
+//!
+//! When that is full, the account that holds most gives some up: its newest reads or its largest
+//! subscriptions are refused with `Overloaded`. If what it holds is mostly outcomes, its connection is
+//! closed, so that the client knows to send those calls again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;

@@ -2,6 +2,10 @@
 //!
 //! Nothing is queued for a subscriber. A *sweep* visits the subscriptions in the connection's own turns and compares each
 //! with the newest state, so a slow subscriber skips states, and any number of subscriptions costs only a fair share.
+//!
+//! **`proofs.subscriptions`.** After each certificate a subscription's ranges are compared by the hashes of
+//! the subtrees that cover them. Only if one differs is a proof made, and only if its entries differ is it
+//! sent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,6 +2,35 @@
 //!
 //! Such a message holds room while it waits for room, so it cannot always wait. Every limit here is tested before a handler runs, and
 //! decides only whether it runs now or later. None refuses a send in the last run, which would lose the handler.
+//!
+//! **`quota.late-sends`.** The handler of an answer, or of a call that follows one, may be told of no room
+//! and then not commit. It never fails for that. Unless it waits (`waiting.callbacks`, `waiting.ceiling`), it
+//! runs again at once, and its sends then overdraw, even under a suspension.
+//!
+//! **`waiting.free-turns`.** Places may be parked on other subnets, where `waiting.parked` cannot count them.
+//! So a tenant's oldest message from a cell has a *free turn* in every block with gas for it, and its sends
+//! then need no room. There is one such message towards each subnet, and on each of the terms
+//! (`waiting.terms`).
+//!
+//! - That subnet must owe no acknowledgement, or the block must have heard from it. In an outage, or once the
+//!   cell or tenant has overdrawn by 64 calls, the message must have waited 10 s.
+//! - A stuck tenant gets no free turn, unless all its places towards that subnet are parked here, and its
+//!   cells' messages wait for no other subnet.
+//! - Under a suspension, a callback gets one only if a call or an awaited answer is behind it.
+//!
+//! **`waiting.ceiling`.** Handlers could multiply their calls without end. So a handler begins to overdraw
+//! only while its tenant's overdrafts, parked places included, add up to less than a *ceiling*. Otherwise it
+//! waits, even if it is awaited.
+//!
+//! ```text
+//! base    = 4 × the tenant's quota + 16,384
+//! ceiling = base + its parked places, up to 262,144
+//!           + 32,768 for each of 10 s, 20 s, 40 s, ... that the message has waited
+//! ```
+//!
+//! After 10 s all 262,144 are granted, except to a call with no answer behind it. So nothing is dropped, and
+//! such handlers pass the base by 720,896 calls in a day, and by 1.2 million in a century. An upgrade of the
+//! cell ends them, and a higher quota speeds up an honest fan-out.
 
 use std::time::Duration;
 

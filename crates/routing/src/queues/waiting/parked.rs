@@ -1,4 +1,9 @@
-//! Rule `waiting.parked`. Counts the places among the calls in flight that are held by messages which wait on this subnet.
+//! **`waiting.parked`.** Counts the places among the calls in flight that are held by messages which wait on this subnet.
+//!
+//! A place among the calls in flight is *parked* while its answer waits, or while its call waits at a cell of
+//! the same tenant and subnet. It may be the very room that is awaited. So, towards a subnet that is not in
+//! trouble, a message with an answer behind it does not count parked answers. Nor does a callback that has
+//! waited 10 s. Such a callback also leaves out parked calls whenever its tenant gets free turns.
 
 use std::collections::BTreeMap;
 
