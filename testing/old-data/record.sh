@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
 # record.sh COMMIT   builds that commit's release, and adds the data that it writes to archives/.
+# Run it for HEAD before raising the protocol version, and add the tests that open the new archives.
+# A change to a stored row also needs a step in crates/routing/src/migrate.rs.
 set -euo pipefail
 commit=${1:?name the last commit of the protocol version}
 cd "$(git rev-parse --show-toplevel)"
