@@ -30,7 +30,7 @@ The client policy has two implementations. Its rules went to the TypeScript one,
 and that whoever changes a constant has its rule on the same screen.
 
 A script did the moving. It checked that every rule had exactly one new place, and listed each number and quoted name of an old statement that its new file's head lacked. The constants of the crates were also read beside the statements.
-Neither check shows that a rewritten sentence means the same. The old pages are in 5b45ca46, and have the last word on what was meant.
+Neither check shows that a rewritten sentence means the same. Where an old sentence had two readings, we chose one, and checked about five of those against the code. One was wrong: `quota.paced` counts for a tenant, and we had written "a cell". Others may remain. The old pages are in 5b45ca46, and have the last word on what was meant.
 
 ## The test
 

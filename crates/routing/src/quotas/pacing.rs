@@ -7,10 +7,11 @@
 //! only against the cells whose own are old. Recent ones count against all, so that more cells win no more room. So do
 //! old ones past a bound, or cells that took turns at being late could lengthen the queue for ever.
 //!
-//! For each other tenant and each subnet, a cell may have as many forwards in flight as were answered in the
-//! last second, and 32 more, but at most 256. Further calls are undone and wait, with their cell's later
-//! messages behind them. They hold room, so the one that has waited longest goes on in each block with gas
-//! for it, and none waits for a subnet in trouble. Once released they use their tenant's turns at the inbox.
+//! For each other tenant and each subnet, a tenant's cells may together have as many forwards in flight as
+//! were answered in the last second, and 32 more, but at most 256. Further calls are undone and wait, with
+//! their cell's later messages behind them. They hold room, so the one that has waited longest goes on in
+//! each block with gas for it, and none waits for a subnet in trouble. Once released they use their tenant's
+//! turns at the inbox.
 //!
 //! A forward is *old* unless it was made in this second of running time or the last. A chain's first cell is
 //! *late* while it has more in flight in that pace than were forwarded for it in those two seconds. A late
