@@ -71,6 +71,8 @@ pub(super) struct Slabs {
     slabs: Vec<Slab>,
     vacancies: Vacancies,
     sizes: [Size; SIZES],
+    /// The last lap was to gather all leaves in the slabs below this one.
+    end: usize,
 }
 
 fn chunk_layout(chunk: usize) -> Layout {
@@ -90,12 +92,18 @@ impl Slabs {
         self.chunks.iter().enumerate().rev().find_map(in_chunk).expect("a block is in a chunk")
     }
 
-    /// Adds the addresses of the lowest vacant blocks to the empty `vacant`, the lowest last.
+    /// The slab that a leaf of this size would go to. It is the lowest with room, except that a hole below [`Self::end`] comes
+    /// before a vacant slab. Otherwise a lap could move whole slabs down and leave the holes.
+    fn next_slab(&mut self, size: usize) -> Option<usize> {
+        let own = self.sizes[size].with_room.lowest();
+        own.filter(|own| *own < self.end).or_else(|| own.into_iter().chain(self.vacancies.lowest()).min())
+    }
+
+    /// Adds the addresses of the next vacant blocks to the empty `vacant`, the lowest last.
     #[cold]
     fn take(&mut self, size: usize, vacant: &mut Vec<usize>) {
         while vacant.len() < TAKEN_BLOCKS {
-            let (own, unused) = (self.sizes[size].with_room.lowest(), self.vacancies.lowest());
-            let number = match own.filter(|own| unused.is_none_or(|unused| *own < unused)) {
+            let number = match self.next_slab(size).filter(|number| self.slabs[*number].taken > 0) {
                 Some(own) => own,
                 None if vacant.is_empty() => self.begin_slab(size),
                 None => break,
@@ -169,12 +177,15 @@ impl Slabs {
     }
 
     /// Chooses the slabs to be emptied: those beyond the need of their size, or of all sizes together.
+    ///
+    /// If nothing else changes, two laps leave no surplus. A size begins a slab below the end only when its others there are full, so
+    /// after one lap none has more there than it needs. That leaves room for all the rest, which the second lap moves.
     pub(super) fn begin_lap(&mut self) {
         let mut needs = self.needs();
-        let end = (1 + needs.iter().sum::<usize>()).next_multiple_of(GROUP_BLOCKS);
+        self.end = (1 + needs.iter().sum::<usize>()).next_multiple_of(GROUP_BLOCKS);
         for (number, slab) in self.slabs.iter_mut().enumerate().filter(|(_, slab)| slab.taken > 0) {
             let need = &mut needs[usize::from(slab.size)];
-            slab.is_draining = *need == 0 || number >= end;
+            slab.is_draining = *need == 0 || number >= self.end;
             *need = need.saturating_sub(1);
         }
     }
@@ -183,11 +194,7 @@ impl Slabs {
     pub(super) fn should_move(&mut self, leaf: *mut [u8]) -> bool {
         let Some(size) = size_of_leaf(leaf.len()) else { return false };
         let (number, _) = self.find(leaf.addr());
-        self.slabs[number].is_draining
-            && [self.sizes[size].with_room.lowest(), self.vacancies.lowest()]
-                .into_iter()
-                .flatten()
-                .any(|lower| lower < number)
+        self.slabs[number].is_draining && self.next_slab(size).is_some_and(|next| next < number)
     }
 
     pub(super) fn give_back_vacant(&mut self) {
@@ -280,29 +287,64 @@ mod tests {
         assert_eq!(blocks[SIZES - 1], POOLED_BYTES_MAX);
     }
 
-    #[test]
-    fn leaves_keep_their_bytes_while_laps_gather_them_at_the_start() {
-        let (rng, slabs, mut blocks) = (&mut Rng::with_seed(1), &Mutex::default(), VacantBlocks::default());
-        let mut leaves = Vec::<(*mut [u8], u8)>::new();
-        for lengths in [1..1_024, 900..POOLED_BYTES_MAX, 1..200, 1_100..1_200] {
-            for fill in (0..=u8::MAX).cycle().take(10_000) {
-                leaves.push((blocks.copy(slabs, &vec![fill; rng.usize(lengths.clone())]), fill));
+    /// Leaves, each filled with one byte.
+    #[derive(Default)]
+    struct Leaves {
+        slabs: Mutex<Slabs>,
+        blocks: VacantBlocks,
+        /// Each is in the list until it is freed.
+        list: Vec<(*mut [u8], u8)>,
+    }
+
+    impl Leaves {
+        fn add(&mut self, lengths: impl Iterator<Item = usize>) {
+            for (length, fill) in lengths.zip((0..=u8::MAX).cycle()) {
+                self.list.push((self.blocks.copy(&self.slabs, &vec![fill; length]), fill));
             }
-            // SAFETY: here and below, each leaf is in the list until it is freed.
-            leaves.extract_if(.., |_| rng.u8(..10) > 0).for_each(|(leaf, _)| unsafe { blocks.free(leaf) });
-            for _ in 0..4 {
+        }
+
+        fn free(&mut self, mut is_freed: impl FnMut() -> bool) {
+            // SAFETY: it has left the list.
+            self.list.extract_if(.., |_| is_freed()).for_each(|(leaf, _)| unsafe { self.blocks.free(leaf) });
+        }
+
+        fn assert_two_laps_gather_them(&mut self) {
+            let Self { slabs, blocks, list } = self;
+            for _ in 0..2 {
                 blocks.put_back(slabs);
                 lock(slabs).begin_lap();
-                for (leaf, _) in leaves.iter_mut().filter(|(leaf, _)| lock(slabs).should_move(*leaf)) {
+                for (leaf, _) in list.iter_mut().filter(|(leaf, _)| lock(slabs).should_move(*leaf)) {
+                    // SAFETY: here and below, the list's leaves are in use.
                     let copy = blocks.copy(slabs, unsafe { &**leaf });
                     unsafe { blocks.free(std::mem::replace(leaf, copy)) };
                     blocks.put_back(slabs);
                 }
                 lock(slabs).give_back_vacant();
             }
-
             assert_eq!(lock(slabs).surplus_bytes(), 0);
-            assert!(leaves.iter().all(|(leaf, fill)| unsafe { &**leaf }.iter().all(|byte| byte == fill)));
+            assert!(list.iter().all(|(leaf, fill)| unsafe { &**leaf }.iter().all(|byte| byte == fill)));
         }
+    }
+
+    #[test]
+    fn leaves_keep_their_bytes_while_laps_gather_them_at_the_start() {
+        for seed in 1..=20 {
+            let (rng, mut leaves) = (&mut Rng::with_seed(seed), Leaves::default());
+            for lengths in [1..1_024, 900..POOLED_BYTES_MAX, 1..200, 1_100..1_200] {
+                leaves.add((0..10_000).map(|_| rng.usize(lengths.clone())));
+                leaves.free(|| rng.u8(..10) > 0);
+                leaves.assert_two_laps_gather_them();
+            }
+        }
+    }
+
+    #[test]
+    fn laps_fill_the_holes_that_lie_above_vacant_slabs() {
+        let (mut leaves, each) = (Leaves::default(), SLAB_BYTES / BUCKET_BYTES);
+        leaves.add(std::iter::repeat_n(BUCKET_BYTES, 60 * each));
+        // Twenty slabs become vacant, and the next two half empty.
+        let mut numbers = 0..;
+        leaves.free(|| numbers.next().is_some_and(|at| at < 20 * each || (at < 22 * each && at % 2 == 0)));
+        leaves.assert_two_laps_gather_them();
     }
 }

@@ -158,24 +158,33 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_lowest_blocks_are_taken_and_only_vacant_ones_are_given_back() {
+    /// Takes and frees blocks at random, beside a model. It adds some whenever fewer than `vacant_min` are vacant, and returns
+    /// how many there are in the end, and how often a taker got fewer than it asked for.
+    fn compare_with_a_model(vacant_min: usize) -> (usize, usize) {
         let (rng, mut vacancies) = (&mut Rng::with_seed(1), Vacancies::default());
         let (mut vacant, mut taken, mut with_memory) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        let mut shortages = 0;
         for round in 0..2_000 {
-            if vacant.len() < 150 {
+            assert_eq!(vacancies.lowest(), vacant.first().copied());
+            if vacant.len() < vacant_min {
                 let first = vacancies.blocks();
                 vacancies.grow(3);
                 vacant.extend(first..vacancies.blocks());
                 with_memory.extend(first / GROUP_BLOCKS..vacancies.blocks() / GROUP_BLOCKS);
             }
-            vacancies.take(rng.usize(..150), |first, offsets| {
+            let (count, before) = (rng.usize(..150), taken.len());
+            vacancies.take(count, |first, offsets| {
                 with_memory.insert(first / GROUP_BLOCKS);
                 for block in offsets.map(|offset| first + offset) {
                     assert_eq!(vacant.pop_first(), Some(block));
                     taken.push(block);
                 }
             });
+            assert_eq!(vacancies.lowest(), vacant.first().copied());
+            if taken.len() < before + count {
+                assert_eq!(vacancies.lowest(), None);
+                shortages += 1;
+            }
             for _ in 0..rng.usize(..=taken.len().min(if round / 500 % 2 == 0 { 60 } else { 400 })) {
                 let block = taken.swap_remove(rng.usize(..taken.len()));
                 vacancies.put_back(block);
@@ -193,9 +202,18 @@ mod tests {
                 with_memory.len() - taken.len().div_ceil(GROUP_BLOCKS)
             );
         }
-        assert!(
-            vacancies.blocks() > 2 * GROUP_BLOCKS * GROUP_BLOCKS,
-            "the set of groups never had three words"
-        );
+        (vacancies.blocks(), shortages)
+    }
+
+    #[test]
+    fn the_lowest_blocks_are_taken_and_only_vacant_ones_are_given_back() {
+        let (blocks, _) = compare_with_a_model(150);
+        assert!(blocks > 2 * GROUP_BLOCKS * GROUP_BLOCKS, "the set of groups never had three words");
+    }
+
+    #[test]
+    fn a_taker_gets_what_is_left_when_the_blocks_run_out() {
+        let (_, shortages) = compare_with_a_model(1);
+        assert!(shortages > 100, "{shortages}");
     }
 }
