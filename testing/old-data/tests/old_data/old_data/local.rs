@@ -18,6 +18,7 @@ use crate::unpacked::{TIMEOUT, Unpacked};
 
 /// Names a folder of real older programs, each as `tess-protocol-N`, to run instead of their recordings.
 const OLD_RELEASES: &str = "TESS_OLD_RELEASES";
+const LAST_RECORDED: u16 = 17;
 
 /// Unpacks an archive, and takes the manual's step for it. The older program is too large to keep, so a script stands in for it. Asked
 /// to run a node to a stop, that leaves the folder which the real one left. `live.rs` has real nodes stop.
@@ -81,6 +82,16 @@ async fn resume(files: &Unpacked) {
 
     let _up = Up::start(&mut files.tess("up")).unwrap();
     files.assert_count_becomes(43);
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_killed_folder_of_version_17_with_every_saved_call() {
+    resume(&with_older_program("killed", 17)).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_17_with_every_saved_call() {
+    resume(&with_older_program("local", 17)).await;
 }
 
 #[tokio::test]
@@ -160,7 +171,7 @@ async fn tess_up_resumes_a_folder_of_version_1_with_every_saved_call() {
 
 #[test]
 fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module() {
-    for version in [1, 3, 5, 9, 10, 11, 12, 13, 14, 15, 16] {
+    for version in [1, 3, 5].into_iter().chain(9..=LAST_RECORDED) {
         let files = with_older_program("local", version);
         let _up = Up::start(&mut files.tess("up")).unwrap();
         let tess = |words: &str| run(&mut files.tess(words)).unwrap();
@@ -184,9 +195,9 @@ fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module
 /// Otherwise the tests above would pass even if an upgrade dropped the logs.
 #[test]
 fn each_recorded_folder_has_saved_calls_that_no_checkpoint_holds() {
-    let names = [1, 3, 5, 9, 10, 11, 12, 13, 14, 15, 16].map(|version| format!("local-{version}"));
-    for name in names.iter().map(String::as_str).chain(["killed-13", "killed-14", "killed-15", "killed-16"]) {
-        let files = Unpacked::new(name);
+    let local = [1, 3, 5].into_iter().chain(9..=LAST_RECORDED).map(|version| format!("local-{version}"));
+    for name in local.chain((13..=LAST_RECORDED).map(|version| format!("killed-{version}"))) {
+        let files = Unpacked::new(&name);
         for node in files.folder.members() {
             let disk = Arc::new(DataFolder::read_only(&files.folder.data(node)).unwrap());
             let (mut checkpoint, _) = State::open(disk, 16 << 20).unwrap();
@@ -269,7 +280,7 @@ async fn a_folder_that_went_back_to_copies_of_its_old_data_is_upgraded_again() {
 #[test]
 fn without_the_older_program_no_block_is_replayed_and_nothing_changes() {
     assert_refused_unchanged(&Unpacked::new("local-1"), "Upgrading by hand");
-    for version in [3, 5, 9, 10, 11, 12, 13, 14, 15, 16] {
+    for version in [3, 5].into_iter().chain(9..PROTOCOL_VERSION) {
         let files = Unpacked::new(&format!("local-{version}"));
         assert_refused_unchanged(&files, &format!("releases/tess-protocol-{version}`"));
     }

@@ -221,6 +221,16 @@ async fn a_node_of_version_13_sets_its_files_aside_before_it_takes_a_later_state
 }
 
 #[tokio::test]
+async fn a_network_that_version_17_stopped_goes_on_with_every_row_and_message() {
+    take_over(17).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_17_restore_every_row_and_message() {
+    restore(17).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_16_stopped_goes_on_with_every_row_and_message() {
     take_over(16).await;
 }
