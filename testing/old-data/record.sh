@@ -23,7 +23,7 @@ END
     chmod +x target/debug/tess-rogue
   fi
   export CARGO_BUILD_RUSTFLAGS="--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo"
-  for cell in probe counter lot lots orders-v1 orders-v2; do
+  for cell in probe counter lot lots orders-v1 orders-v2 checkout; do
     crate=$(find . -name target -prune -o -path "*/$cell/Cargo.toml" -print)
     [ -z "$crate" ] || target/debug/tess build "${crate%/*}" --out "target/debug/$cell.wasm"
   done

@@ -18,9 +18,14 @@
 //!     added/        the one node of a third subnet
 //!     backups/0/, resharing.json, expected.bin
 //! handed-11.tar.xz  the same network, as its nodes left it for the next version
+//! moved-15.tar.xz
+//!     shop.export   a tenant with three orders, of which one is unpaid
+//!     bridge.key, client/   its bridge, as a SIGKILL left it
+//!     expected.json that bridge's answers and posts
 //! ```
 
 mod operators;
+mod shop;
 mod up;
 
 use std::fs;
@@ -36,6 +41,7 @@ use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, Height, NodeId, SubnetId, TenantId};
 
 pub use operators::{Operators, TWO_GOVERNORS};
+pub use shop::{Posts, Shop};
 pub use up::Up;
 
 /// Its cells have nothing under way, so none of its rows may change.

@@ -1,4 +1,4 @@
-//! A running `tess up` or `tess node`, of any release.
+//! A running `tess up`, `tess node` or `tess bridge`, of any release.
 
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};

@@ -2,6 +2,7 @@ mod old_data {
     mod changed;
     mod live;
     mod local;
+    mod moved;
     mod stopped;
     mod upgrades;
 }

@@ -3,6 +3,7 @@
 mod changed;
 mod driver;
 mod local;
+mod moved;
 mod network;
 mod workload;
 
@@ -17,6 +18,8 @@ use crate::changed::Ending;
 const FIRST_WITH_HANDOVERS: u16 = 11;
 /// The first version whose `tess up` is also recorded after a kill.
 const FIRST_KILLED: u16 = 13;
+/// The first version whose export and bridge are recorded.
+const FIRST_MOVED: u16 = 15;
 /// The versions that are also brought to a stop from their logs alone.
 const WITHOUT_CHECKPOINTS: [u16; 2] = [9, 13];
 
@@ -81,6 +84,9 @@ async fn main() -> Result<()> {
         if release.version >= FIRST_WITH_HANDOVERS && !release.archive(kind).exists() {
             changed::record(&release, kind, ending).await?;
         }
+    }
+    if release.version >= FIRST_MOVED && !release.archive("moved").exists() {
+        moved::record(&release).await?;
     }
     Ok(())
 }
