@@ -43,3 +43,26 @@ No test of bug 60 changed. What this does not show:
   in each of five spans that do not overlap. With the three dials of its race that is eight, and for a cut of any length it is 14. It makes 19.
 - The TypeScript test of a new client's cut of 13 s models the cut as connections that open and stay dead, which is the second row. It passes because the fourth dial comes at 13.3 to 14.3 s. **With such a cut of 15 s it would fail,** since the fifth comes at 26 s.
   A real partition completes no handshake, and the Rust test above and the recorded exchanges cover that for every length. Clients that have heard from a gateway keep the short gap in both rows.
+
+## Every length of cut
+
+The second caveat above was half wrong too. Its "a real partition completes no handshake" is true, but the mute rule did not only follow handshakes made *during* a cut. We played the TypeScript client in simulated time against cuts of 0.5 to 150 s, begun before and after
+each step of its race and its first hedge, with jitter. No connection outlasts a cut there, and a lost dial is never repeated, both of which are worse than TCP. This is the longest time from the end of a cut to the last answer:
+
+| Cut | Before | With the fix |
+|---|---|---|
+| three good gateways; a first read, a quick first call, or a client that has been answered before | 4.7 s | 4.7 s |
+| the same, with a first call that takes 0.9 s | **13.8 s** | 4.7 s, and the call's own 0.9 |
+| one good gateway, beside two that swallow | **24.2 s** | 14.9 s |
+| handshakes complete during the cut, and those connections stay dead | 14.8 s, or 24.8 s beside swallowers | 14.7 s, or **24.4 s** |
+
+**The fault.** A new client's first call is hedged to three gateways by 0.6 s, and its first ping left at 1.5 s. A cut that began in between found three open connections that had never spoken, which looked like mute gateways. The third row then broke the promise that a client is served within 20 s of a repair.
+
+**The fix.** Until it has heard from anyone, a client pings its open connections before each dial. A pong takes one round trip and a handshake three, so a partition cannot lose the pong and let the handshake through. It costs one small request for each new client that hedges, and no dial.
+
+**Not chosen:** to lengthen the gap only once a *fourth* dial has opened. That closes the same hole, but leaves the seven dials in 55 s and the answer by 18 s a margin of about 0.2 s each.
+
+**What cannot be mended.** In the last row, only a new dial shows that the cut is over. To answer within 5 s of any moment in 55 s takes 11 dials, and the limit for that very silence is seven. So that row has 15 s, which is within the promise. Beside two swallowers it has 24 s, which is not: the redials go to them first, and then to a replica. That takes a proxy which completes handshakes in a cut, two bad gateways of three and a client that has never been answered, and we left it.
+The third row has 15 s because a dial that hangs keeps its place for a turn. Real TCP repeats it after 1, 3 and 7 s.
+
+The test is `sdk/typescript/tests/cuts.test.ts`. Without the fix, its first and third cases fail. Rust has the same change, and the recorded exchanges hold the two together.

@@ -107,7 +107,7 @@ export class Link {
   onOpen(): void {
     this.#quietSinceMs = performance.now();
     // Rule `socket.pings`. This tells a dead connection from one that has much to send.
-    if (!this.wasFree) this.#ping();
+    if (!this.wasFree) this.ping();
     for (const attempt of this.attempts.values()) this.send(attempt);
   }
 
@@ -117,12 +117,14 @@ export class Link {
   }
 
   pingIfSilent(): void {
-    if (!this.isOpen || this.attempts.size === 0 || this.#pingedMs !== undefined) return;
+    if (this.attempts.size === 0) return;
     const limitMs = this.#hasSpoken ? PING_AFTER_MS.heard : PING_AFTER_MS.neverHeard;
-    if (performance.now() >= this.#quietSinceMs + limitMs) this.#ping();
+    if (performance.now() >= this.#quietSinceMs + limitMs) this.ping();
   }
 
-  #ping(): void {
+  /** It does nothing unless the connection is open and has answered its last ping. */
+  ping(): void {
+    if (!this.isOpen || this.#pingedMs !== undefined) return;
     this.#pingedMs = performance.now();
     this.socket.send(PING);
   }

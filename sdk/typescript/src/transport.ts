@@ -301,6 +301,8 @@ export class Transport {
       if (!surplus) return undefined;
       this.#close(surplus);
     }
+    // Rule `dials.mute`. A pong is quicker than a handshake, so a partition that loses it keeps this dial from opening.
+    if (this.#mute) for (const link of this.#links.values()) link.ping();
     this.#dial(source, subnet, history.earlyRead?.(source));
     return source;
   }

@@ -2,121 +2,16 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { test, type TestContext } from "node:test";
-import { setImmediate as settle } from "node:timers/promises";
-import { HedgedRequest, type Message } from "../src/hedging.ts";
-import { Limits } from "../src/limits.ts";
-import type { Proof } from "../src/proof.ts";
-import { Sources, type Source } from "../src/sources.ts";
-import { Transport, type Connect } from "../src/transport.ts";
-import type { Answer, Rejection } from "../src/wire.ts";
-
-type Script = [opens: number | string, answers: number | string];
-
-interface Exchange {
-  name: string;
-  gateways: Script[];
-  replicas: Script;
-  cut: [number, number];
-  requests: [number, "call" | "read"][];
-  record: string;
-}
+import { test } from "node:test";
+import { simulate, type Scene } from "./scenes.ts";
 
 const FILE = new URL("../../../crates/client/tests/exchanges.json", import.meta.url);
-const [PLAYED_MS, AT_ONCE_MS] = [45_000, 30];
-const REJECTIONS = { rejects: "NonceEarly", overloaded: "Overloaded", unavailable: "Unavailable" };
+const PLAYED_MS = 45_000;
+const exchanges: (Scene & { name: string; record: string })[] = JSON.parse(readFileSync(FILE, "utf8"));
 
-/** Any proof answers it. Its bytes are its tag. A call keeps one tag, as it keeps its id. */
-class Request extends HedgedRequest<void> {
-  constructor(
-    private readonly transport: Transport,
-    kind: "call" | "read",
-    private readonly id = kind === "call" ? transport.newTag() : undefined,
-  ) {
-    super({ transport, onTrouble() {} }, 0, kind);
-  }
-
-  protected message(source: Source): Message {
-    const key = this.id ?? this.transport.newTag();
-    const onProof = async () => (this.prefer(source), this.finish());
-    return { key, bytes: new Uint8Array(Uint32Array.of(key).buffer), onProof };
-  }
-}
-
-/** Within a millisecond, events come before timers. */
-function simulateTime(t: TestContext) {
-  const clock = { nowMs: 0, queue: [] as { atMs: number; isTimer: boolean; run(): void }[] };
-  const after = (ms: number, run: () => void, isTimer = false) =>
-    clock.queue[clock.queue.push({ atMs: clock.nowMs + Math.max(0, ms), isTimer, run }) - 1];
-  const real = { setTimeout, clearTimeout };
-  const { now } = performance;
-  performance.now = () => clock.nowMs;
-  Object.assign(globalThis, {
-    setTimeout: (run: () => void, ms: number) => after(ms, run, true),
-    clearTimeout: (timer: unknown) => (clock.queue = clock.queue.filter((it) => it !== timer)),
-  });
-  t.after(() => (Object.assign(globalThis, real), (performance.now = now)));
-  t.mock.method(Math, "random", () => 0.5);
-  const step = async (): Promise<boolean> => {
-    const next = clock.queue.sort((a, b) => a.atMs - b.atMs || +a.isTimer - +b.isTimer).shift();
-    if (!next || next.atMs > PLAYED_MS) return false;
-    clock.nowMs = next.atMs;
-    next.run();
-    return settle(true);
-  };
-  return { after, step };
-}
-
-for (const { name, gateways, replicas, cut, requests, record } of JSON.parse(
-  readFileSync(FILE, "utf8"),
-) as Exchange[])
+for (const { name, record, ...scene } of exchanges)
   test(name, async (t) => {
-    const { after, step } = simulateTime(t);
-    const acts = new Map<number, string[]>();
-    const note = (act: string, number: number) =>
-      void acts.set(performance.now(), [...(acts.get(performance.now()) ?? []), act + number]);
-    const connect: Connect = (url, events) => {
-      const [place, dialedMs] = [Number(new URL(url).port) - 1000, performance.now()];
-      const [opens, answers] = gateways[place] ?? replicas;
-      let isClosed = false;
-      const react = (ms: number, run: () => void) =>
-        (performance.now() + ms < cut[0] || dialedMs >= cut[1]) && after(ms, () => isClosed || run());
-      const socket = {
-        url,
-        isOpen: false,
-        close: () => (([socket.isOpen, isClosed] = [false, true]), note("-", place)),
-        fail: (error: Error) => events.onFailure(error),
-        send(bytes: Uint8Array) {
-          const key = bytes.length === 4 ? new Uint32Array(bytes.buffer)[0] : 0;
-          const respond = (ms: number, answer: Answer) => react(ms, () => events.onResponse({ key, answer }));
-          const kind = REJECTIONS[answers as keyof typeof REJECTIONS];
-          note(key ? ">" : "?", place);
-          if (!key || kind) respond(AT_ONCE_MS, { kind, lasting: false } as Rejection);
-          else if (answers === "closes") react(AT_ONCE_MS, () => socket.fail(new Error("closed")));
-          else if (typeof answers === "number") respond(answers, {} as Proof);
-        },
-      };
-      note("+", place);
-      if (opens === "refuses") react(AT_ONCE_MS, () => socket.fail(new Error("refused")));
-      if (typeof opens === "number") react(opens, () => ((socket.isOpen = true), events.onOpen(opens)));
-      return socket;
-    };
-    const members = [100, 101, 102, 103].map((place) => ({ api: `replica:${1000 + place}` }));
-    const sources = new Sources({
-      id: "00",
-      gateways: gateways.map((_, place) => `gateway:${1000 + place}`),
-      subnets: [{ certifying: { key: "" }, members }],
-    });
-    const transport = new Transport(sources, new Limits(), connect);
-    let left = requests.length;
-    for (const [index, [atMs, kind]] of requests.entries())
-      after(atMs, () => {
-        const request = new Request(transport, kind);
-        void request.result.then(() => (note("=", index), left--));
-        request.start();
-      });
-
-    while (left > 0 && (await step()));
+    const acts = await simulate(t)(scene, PLAYED_MS);
 
     assert.equal([...acts].map(([ms, of]) => ms + of.sort().join("")).join(" "), record);
   });

@@ -103,13 +103,17 @@ impl Link {
 
     pub(super) fn ping_if_silent(&mut self, cx: &mut Context) {
         let limit = if self.has_spoken { PING_AFTER } else { PING_NEVER_HEARD_AFTER };
-        if self.is_open && self.pinged.is_none() && cx.now >= self.quiet_since + limit {
+        if cx.now >= self.quiet_since + limit {
             self.ping(cx);
         }
     }
 
+    /// It does nothing unless the connection is open and has answered its last ping.
     /// Any source refuses a read of a subnet that does not exist at once, and no request has this tag.
-    fn ping(&mut self, cx: &mut Context) {
+    pub(super) fn ping(&mut self, cx: &mut Context) {
+        if !self.is_open || self.pinged.is_some() {
+            return;
+        }
         self.pinged = Some(cx.now);
         let at = ReadAt::Newest { min: Height::GENESIS };
         let ping = Request::Query(0, Query { subnet: NO_SUBNET, at, ranges: Vec::new() });

@@ -287,6 +287,10 @@ impl Links {
             let surplus = dead.copied().or_else(|| self.least_needed(now, links, history));
             self.close(cx, surplus?.source);
         }
+        // Rule `dials.mute`. A pong is quicker than a handshake, so a partition that loses it keeps this dial from opening.
+        if self.mute.is_some() {
+            self.links.iter_mut().for_each(|link| link.ping(cx));
+        }
         self.dial(cx, source);
         Some(source)
     }
