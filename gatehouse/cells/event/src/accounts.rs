@@ -62,14 +62,6 @@ impl Account {
     }
 }
 
-/// Returns the new buyer's number.
-pub(crate) fn open(holder: PublicKey) -> u32 {
-    let buyer = BUYERS.get().unwrap_or(0);
-    BUYERS.set(&(buyer + 1));
-    give(buyer, Account::default(), holder);
-    buyer
-}
-
 #[call]
 pub fn add_passkey(passkey: Passkey, approval: Option<Approval>) -> Result<(), Refusal> {
     change_passkeys(Account::of_caller()?.0, |passkeys, site| passkeys.add(site, passkey, approval.as_ref()))
@@ -111,7 +103,7 @@ fn hand_over(buyer: u32, account: Account, holder: PublicKey) -> Result<(), Refu
     Ok(())
 }
 
-fn give(buyer: u32, account: Account, holder: PublicKey) {
+pub(crate) fn give(buyer: u32, account: Account, holder: PublicKey) {
     HOLDERS.insert(&holder, &buyer);
     HELD_SINCE.insert(&holder, &cell::time_us());
     ACCOUNTS.insert(&buyer, &Account { holder, ..account });

@@ -2,7 +2,7 @@
 
 use tess_cell::prelude::*;
 
-use crate::accounts::{self, ACCOUNTS, Account, HOLDERS};
+use crate::accounts::{self, ACCOUNTS, Account, BUYERS, HOLDERS};
 use crate::orders::ORDERS;
 use crate::terms::Terms;
 use crate::{Refusal, is_organiser, require, require_office, reserve};
@@ -72,38 +72,51 @@ pub struct Details {
 /// The details follow in [`set_details`], so that they are only ever sealed under the one key of a buyer who exists.
 #[call]
 pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u32>) -> Result<u32, Refusal> {
-    require_office()?;
-    Terms::get().require_not_over()?;
-    require(fingerprint.starts_with(&KEYED), Refusal::Invalid)?;
-    require(unkeyed().next().is_none(), Refusal::Rekeying)?;
-    let (known, first_user) = (HOLDERS.get(&holder), FINGERPRINTS.get(&fingerprint));
-    if let Some(buyer) = known {
-        require(signed_in_to == known || !Account::get(buyer)?.came_by_sign_in(), Refusal::KeyUsed)?;
-    }
-    require(first_user.is_none() || first_user == known, Refusal::CardUsed)?;
-    let buyer = known.unwrap_or_else(|| accounts::open(holder));
-    if first_user.is_none() {
-        FINGERPRINTS.insert(&fingerprint, &buyer);
-    }
-    reserve::refill();
-    Ok(buyer)
+    enrol_each(vec![Enrolment { holder, fingerprint, signed_in_to }])?.remove(0)
 }
 
 /// [`enrol`] for each in turn, with `None` for a refusal. One key's calls pass through one node, which takes too few for a crowd.
-///
-/// Nothing undoes an item that is refused, so [`enrol`] and [`set_details`] must refuse before they write.
 #[call]
 pub fn enrol_all(items: Vec<Enrolment>) -> Result<Vec<Option<u32>>, Refusal> {
-    require_office()?;
-    Ok(items.into_iter().map(|it| enrol(it.holder, it.fingerprint, it.signed_in_to).ok()).collect())
+    Ok(enrol_each(items)?.into_iter().map(Result::ok).collect())
 }
 
-/// The same for [`set_details`].
-#[call]
-pub fn set_details_all(items: Vec<Details>) -> Result<Vec<Option<bool>>, Refusal> {
+/// What all items share is done once, since that node's share of a block's gas is what limits the rate of joins.
+#[inline(never)]
+fn enrol_each(items: Vec<Enrolment>) -> Result<Vec<Result<u32, Refusal>>, Refusal> {
     require_office()?;
-    let set = |it: Details| set_details(it.holder, it.given_ms, it.fingerprint, it.card, it.contact).ok();
-    Ok(items.into_iter().map(set).collect())
+    Terms::get().require_not_over()?;
+    require(unkeyed().next().is_none(), Refusal::Rekeying)?;
+    let before = BUYERS.get().unwrap_or(0);
+    let mut buyers = before;
+    let numbers = items.into_iter().map(|item| item.enrol(&mut buyers)).collect();
+    if buyers > before {
+        BUYERS.set(&buyers);
+    }
+    reserve::refill();
+    Ok(numbers)
+}
+
+impl Enrolment {
+    /// A new account gets the number `buyers`, which then rises. Nothing undoes an item, so it must refuse before it writes.
+    fn enrol(self, buyers: &mut u32) -> Result<u32, Refusal> {
+        let Self { holder, fingerprint, signed_in_to } = self;
+        require(fingerprint.starts_with(&KEYED), Refusal::Invalid)?;
+        let (known, first_user) = (HOLDERS.get(&holder), FINGERPRINTS.get(&fingerprint));
+        if let Some(buyer) = known {
+            require(signed_in_to == known || !Account::get(buyer)?.came_by_sign_in(), Refusal::KeyUsed)?;
+        }
+        require(first_user.is_none() || first_user == known, Refusal::CardUsed)?;
+        let buyer = known.unwrap_or(*buyers);
+        if known.is_none() {
+            accounts::give(buyer, Account::default(), holder);
+            *buyers += 1;
+        }
+        if first_user.is_none() {
+            FINGERPRINTS.insert(&fingerprint, &buyer);
+        }
+        Ok(buyer)
+    }
 }
 
 /// It counts against the order's own card, which the buyer may have changed since.
@@ -129,21 +142,40 @@ pub fn set_details(
     contact: Sealed<Contact>,
 ) -> Result<bool, Refusal> {
     require_office()?;
-    let buyer = HOLDERS.get(&holder).ok_or(Refusal::Forbidden)?;
-    require(FINGERPRINTS.get(&fingerprint) == Some(buyer), Refusal::Forbidden)?;
-    if GIVEN_MS.get(&buyer) > Some(given_ms) {
-        return Ok(false);
+    Details { holder, given_ms, fingerprint, card, contact }.set()
+}
+
+/// [`set_details`] for each in turn, with `None` for a refusal.
+#[call]
+pub fn set_details_all(items: Vec<Details>) -> Result<Vec<Option<bool>>, Refusal> {
+    require_office()?;
+    Ok(items.into_iter().map(|item| item.set().ok()).collect())
+}
+
+impl Details {
+    /// Nothing undoes an item, so it must refuse before it writes.
+    #[inline(never)]
+    fn set(self) -> Result<bool, Refusal> {
+        let Self { holder, given_ms, fingerprint, card, contact } = self;
+        let buyer = HOLDERS.get(&holder).ok_or(Refusal::Forbidden)?;
+        require(FINGERPRINTS.get(&fingerprint) == Some(buyer), Refusal::Forbidden)?;
+        if GIVEN_MS.get(&buyer) > Some(given_ms) {
+            return Ok(false);
+        }
+        let account = Account::get(buyer)?;
+        if has_other_sealing_key(buyer, &card) {
+            CARDS_USED.range((buyer, 0)..=(buyer, u32::MAX)).for_each(|(_, used)| DECLINES.remove(&used));
+        }
+        CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
+        let declines = DECLINES.get(&fingerprint).unwrap_or(0);
+        if declines != account.declines {
+            ACCOUNTS.insert(&buyer, &Account { declines, ..account });
+        }
+        GIVEN_MS.insert(&buyer, &given_ms);
+        CARDS.insert(&buyer, &card);
+        CONTACTS.insert(&buyer, &contact);
+        Ok(true)
     }
-    let account = Account::get(buyer)?;
-    if has_other_sealing_key(buyer, &card) {
-        CARDS_USED.range((buyer, 0)..=(buyer, u32::MAX)).for_each(|(_, used)| DECLINES.remove(&used));
-    }
-    CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
-    ACCOUNTS.insert(&buyer, &Account { declines: DECLINES.get(&fingerprint).unwrap_or(0), ..account });
-    GIVEN_MS.insert(&buyer, &given_ms);
-    CARDS.insert(&buyer, &card);
-    CONTACTS.insert(&buyer, &contact);
-    Ok(true)
 }
 
 /// Returns how much storage that frees.
