@@ -6,7 +6,8 @@ import type { EventCell } from "../shared/event-cell.ts";
 
 /** One read takes no more ranges. */
 const VIEWS_A_READ = 7;
-const READS_AT_ONCE = 8;
+/** With the round trip to the nodes, this sets the rate of passes. A gateway lets one address have 32. */
+const READS_AT_ONCE = 24;
 const READ_MS_MAX = 5_000;
 
 interface Lookup {

@@ -57,11 +57,11 @@ test("a burst of look-ups takes a few reads at a time, and each gets its own val
     [counts.reads, counts.underWay] = [counts.reads + 1, counts.underWay - 1];
     return { values: views };
   };
-  const [lookups, keys] = [new Lookups({ read } as never), [...Array(708).keys()]];
+  const [lookups, keys] = [new Lookups({ read } as never), [...Array(724).keys()]];
 
   const seen = await Promise.all(keys.map((key) => lookups.read(key as never)));
 
-  assert.deepEqual([seen.map((it) => it.values), counts.reads, counts.most], [keys, 108, 8]);
+  assert.deepEqual([seen.map((it) => it.values), counts.reads, counts.most], [keys, 124, 24]);
 });
 
 /** Calls for each number at once. Returns how each ended, and how many items each call to the bridge had. */
