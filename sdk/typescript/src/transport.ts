@@ -12,7 +12,8 @@
 // than any request. So until some source has said anything to the client, and while its newest connection is
 // open, the client waits 10 s longer before it dials a source that has opened before. Three mute gateways
 // then get seven dials in 55 s. If those connections stay dead once the gateways are well, the client may
-// take 14 s to notice.
+// take 15 s to notice, or 25 s beside two bad gateways. A partition must not look like this, so such a client
+// pings its open connections before each dial.
 //
 // **`dials.turn`.** A slow source cannot be told from one that swallows requests, so each connection has a
 // *turn* of 10 s from its dial or its last good answer. If a dial needs room, the client closes the first of
