@@ -11,7 +11,7 @@ const POLL_GAP_MS = { least: 2_000, most: 60_000 };
 const DRAW_SHOWN_AFTER_MS = 1_500;
 /** The same for the rush after the draw. The longest spread leaves time to learn of it within 10 s. */
 const DRAW_POLLS_A_SECOND = 10_000;
-const DRAW_SPREAD_MS = { least: 1_000, most: 6_000 };
+const DRAW_SPREAD_MS = { least: 1_000, most: 5_000 };
 
 export type Entries<K, V> = [K, V][];
 type Views<T> = { [K in keyof T]: View<T[K]> };

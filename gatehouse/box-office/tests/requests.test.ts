@@ -26,7 +26,7 @@ test("a request that is lost is made again, and then waits as long as a limiter 
   assert(timesMs[2] - timesMs[1] >= 2000);
 });
 
-test("two million resting pages ask about once a minute, and all within 8 s of a draw that takes 1.4 s", () => {
+test("two million resting pages ask about once a minute, and all within 7 s of a draw that takes 1.4 s", () => {
   const [opensMs, drawnMs] = [600_000, 601_400];
   const event: EventViews = [
     { opens_us: 1000n * BigInt(opensMs) } as Terms,
@@ -42,7 +42,7 @@ test("two million resting pages ask about once a minute, and all within 8 s of a
   for (let page = 0; page < 1000; page++) {
     let [nowMs, polls] = [Math.random() * 60_000, 0];
     for (; nowMs < drawnMs; polls++) nowMs += nextPollInMs(event, nowMs);
-    assert(polls <= 14 && nowMs - drawnMs < 8000, `${polls} polls, the last at ${nowMs} ms`);
+    assert(polls <= 14 && nowMs - drawnMs < 7000, `${polls} polls, the last at ${nowMs} ms`);
     seconds.add(Math.floor(nowMs / 1000));
   }
 
