@@ -17,7 +17,7 @@ those that tune a timer, and the arguments were buried between them. One page, "
 
 | | Before | After |
 |---|---|---|
-| Pages of design | 5, of 197 KB | 16 and an index, of 67 KB, and the code map, of 9 |
+| Pages of design | 5, of 197 KB | 15 and an index, of 68 KB, and the code map, of 9 |
 | The longest | 74 KB | 8 KB |
 | Rules stated in those pages | 351 | 34 |
 | Rules stated in the source | 0 | 326, in about 200 files |
@@ -26,7 +26,7 @@ those that tune a timer, and the arguments were buried between them. One page, "
 A rule stayed in the pages if a proof cites its exact words, as with the signer's, or if tenants and operators need its table. Nine rules that users' pages name are stated in the source too.
 The client policy has two implementations. Its rules went to the TypeScript one, which has all of them.
 
-**The text did not shrink.** The source gained about 2,400 lines of comments, because most statements were rewritten in longer, plainer sentences, and the rest were moved as they were. What is gained is that a newcomer reads 67 KB for the whole design,
+**The text did not shrink.** The source gained about 2,400 lines of comments, because most statements were rewritten in longer, plainer sentences, and the rest were moved as they were. What is gained is that a newcomer reads 68 KB for the whole design,
 and that whoever changes a constant has its rule on the same screen.
 
 A script did the moving. It checked that every rule had exactly one new place, and listed each number and quoted name of an old statement that its new file's head lacked. The constants of the crates were also read beside the statements.
