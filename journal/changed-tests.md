@@ -1455,11 +1455,11 @@ A model that wrote none of these changes read every change that takes a line out
 
 ## After hints, slabs and placed families
 
-None of these is a fault test. The first two rows are **looser.**
+A model that wrote none of these changes read them. The third is a fault test, and is as strict as before. The first, second and fourth were **looser,** and the fifth had lost the case in which the blocks run out.
 
 | Test | Change | Why |
 |---|---|---|
-| `an_empty_round_keeps_to_its_counts` | 3 nodes hashed for 2, and 20 rows read for 18 | A block's 8 more bytes split the one bucket of an empty state: without them it hashes 1. The reads are probably the two looks at the queue of large modules |
+| `an_empty_round_keeps_to_its_counts` | 3 nodes hashed for 2, and 20 rows read for 18 | A block's 8 more bytes split the one bucket of an empty state: without them it hashes 1. The reads are the two looks at the queue of large modules: without those it reads 18 |
 | `a_first_event_pays_for_three_handshakes…` | At least 4 round trips, for 5 | A first read travels with the third handshake. The stall of a process's first handshake had supplied the fifth |
 | `a_proof_that_is_known_to_be_stale_does_not_show…` | Its liar also keeps the row of a suspected restore | The client now asks for that, so the liar had no stale proof to give |
 | `leaves_keep_their_bytes…` | Four laps, for three | It is new, and failed. One of its four cases frees its last slab in the fourth |
