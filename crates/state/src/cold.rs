@@ -18,6 +18,9 @@ use crate::store::{PageNode, Record, Stored};
 use crate::trie::Trie;
 use crate::{Error, State, lock};
 
+/// More than the nodes that a full block of the sale adds.
+const HEADROOM_BYTES_MAX: usize = 32 << 20;
+
 /// A byte of index saves more reads than a byte of rows, so the index may take most of the memory budget.
 pub(crate) fn index_bytes_max(budget_bytes: usize) -> usize {
     budget_bytes / 4 * 3
@@ -175,9 +178,10 @@ impl Arena {
             + self.index_bytes
     }
 
+    /// What should be evicted. Sweeps come before a block's nodes do, so they leave room for those.
     #[inline]
     pub(crate) fn excess_bytes(&self) -> usize {
-        self.cache_bytes().saturating_sub(self.budget_bytes)
+        self.cache_bytes().saturating_sub(self.budget_bytes - self.slack_bytes().min(HEADROOM_BYTES_MAX))
     }
 
     /// So much over the budget is not worth any extra work.

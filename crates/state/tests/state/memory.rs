@@ -232,3 +232,24 @@ fn a_version_that_was_held_for_long_is_freed_over_several_blocks_and_never_besid
     assert!(left[0] > with_pin - alone / 4, "{left:?}");
     assert_eq!(left[11], alone);
 }
+
+/// A block's nodes come into memory together, at its commit, so the sweep must have left room for them.
+#[test]
+fn a_full_cache_is_within_its_budget_after_each_commit() {
+    const BUDGET: usize = 4 << 20;
+    let mut rng = Rng::with_seed(1);
+    let mut model = rows(40_000, &mut rng);
+    let (mut state, mut peak) = (open(&disk_with(&model), BUDGET).0, 0);
+
+    for height in 2..300 {
+        rewrite(&mut state, &mut model, &mut rng, 800);
+        state.commit(height).unwrap();
+        peak = peak.max(state.cache_bytes());
+        state.release(height - 1);
+        if height % 10 == 0 {
+            save(&mut state, height);
+        }
+    }
+
+    assert!((BUDGET / 16 * 15..=BUDGET).contains(&peak), "{peak} bytes");
+}
