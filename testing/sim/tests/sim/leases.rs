@@ -241,6 +241,28 @@ fn a_lease_lasts_while_it_is_renewed_and_its_state_goes_to_the_disk() {
     assert!(!offers_of(&mut churn.sim).contains(&pin), "a lease that is not renewed lapses");
 }
 
+/// Rule `state.old`. No peer asks for anything at first, so the only old state is the pin. Each call rewrites the same rows, so
+/// the pin has a copy of them that no checkpoint takes.
+#[test]
+fn a_pin_that_crowds_the_memory_is_spilled_and_can_still_be_fetched() {
+    let [_, (setup, memory_budget_bytes)] = with_and_without_a_write_buffer(4, 3 << 20);
+    let (mut churn, mut peak_bytes) = (Churn::new(1_200, setup), 0);
+    churn.sim.slow(0..4, WorkerKind::Checkpoint, SECOND / 5);
+    churn.run_until(6 * SECOND, |_| false);
+    tess_sim::take_probe_counts();
+
+    churn.run_until(16 * SECOND, |sim| {
+        peak_bytes = peak_bytes.max(sim.resident_bytes(0));
+        false
+    });
+
+    assert_reached(&["checkpoint: an old version is spilled"]);
+    assert!(peak_bytes < 2 * memory_budget_bytes, "it took {} KiB", peak_bytes >> 10);
+    churn.sim.wipe([3]);
+    assert!(churn.run_until(30 * SECOND, |sim| sim.status(3).unwrap().phase == Phase::Serving));
+    assert!(churn.sim.metric(3, "tess_snapshots_fetched_total") > 0);
+}
+
 #[test]
 fn later_leases_cannot_end_that_of_the_peer_whose_turn_it_is() {
     assert_first_lease_lasts(|turn| turn);
