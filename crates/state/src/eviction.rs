@@ -11,6 +11,7 @@
 //! three quarters. Unsaved nodes cannot be evicted, and their amount depends on the load and the round. So a
 //! *write buffer* of them lies outside the budget: a quarter of it, up to 192 MiB.
 //!
+//! - Eviction leaves a sixteenth of the budget free, up to 32 MiB, for the nodes that the next block adds.
 //! - Each unsaved node also keeps the rest of its page in memory. So unsaved nodes also count as over the
 //!   budget once the cache has passed it by half, or by 128 MiB and a sixteenth, if they take a quarter of
 //!   what the index leaves.
