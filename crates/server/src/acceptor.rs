@@ -48,6 +48,9 @@ const BACKLOG_MIN: usize = 64;
 /// New addresses go to one thread until it has this many connections, since a thread with few would wake for each message.
 const PACKED_CONNECTIONS: usize = 1_024;
 
+/// A thread with this many waiting addresses is passed over for one with fewer. Their handshakes take a fraction of one burst.
+const HANDSHAKES_A_BURST: usize = 4;
+
 /// How many accepted dials may be on their way to one thread. Each holds a file.
 pub const DIALS_IN_TRANSIT_MAX: usize = 256;
 
@@ -222,11 +225,11 @@ impl Acceptor {
         Assignment { acceptor: self.clone(), origin, thread, is_new_in_transit: is_new }
     }
 
-    /// Prefers a thread that has time for a handshake: the first that is not yet packed, or else the emptiest.
+    /// Of the threads with the shortest queues of handshakes, the first that is not yet packed, or else the emptiest.
     fn with_room(&self) -> Option<usize> {
         let packed = PACKED_CONNECTIONS.min(self.places / 2).saturating_sub(1);
-        self.takers()
-            .min_by_key(|thread| (self.threads[*thread].has_enough(), self.load(*thread).max(packed)))
+        let bursts = |thread: usize| self.threads[thread].waiting() / HANDSHAKES_A_BURST;
+        self.takers().min_by_key(|thread| (bursts(*thread), self.load(*thread).max(packed)))
     }
 
     /// The threads that new addresses go to, unless all are full.
@@ -267,8 +270,12 @@ impl Backlog {
 }
 
 impl Thread {
+    fn waiting(&self) -> usize {
+        self.waiting_addresses.load(Ordering::Relaxed)
+    }
+
     fn has_enough(&self) -> bool {
-        self.waiting_addresses.load(Ordering::Relaxed) >= WAITING_ADDRESSES_MAX
+        self.waiting() >= WAITING_ADDRESSES_MAX
     }
 }
 
@@ -336,6 +343,24 @@ mod tests {
         assert_eq!(assign(&[9; 15]), [0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 0, 1, 2]);
         assert_eq!(assign(&[99; 6]), [0, 1, 2, 0, 1, 2]);
         assert!(acceptor.homes.lock().is_empty());
+    }
+
+    /// The first second of a sale: one thread would take them all, and keep them waiting beside idle cores.
+    #[test]
+    fn a_crowd_is_spread_over_empty_threads_and_a_trickle_is_packed_onto_one() {
+        let (acceptor, _dials) = Acceptor::new((8, 8), &limits(10_000), Proxies::default());
+        let assign = |network, host| acceptor.assign(([10, 1, network, host], 1).into());
+        let loads = || [0, 1, 2, 3, 4, 5, 6, 7].map(|thread| acceptor.load(thread));
+
+        let crowd = Vec::from_iter((0..32).map(|host| assign(0, host)));
+        assert_eq!(loads(), [4; 8]);
+        drop(crowd);
+
+        let mut trickle = Vec::new();
+        for host in 0..32 {
+            trickle.push_mut(assign(1, host)).has_arrived();
+        }
+        assert_eq!(loads(), [32, 0, 0, 0, 0, 0, 0, 0]);
     }
 
     #[test]
