@@ -12,7 +12,10 @@ use hyper::Uri;
 use tess_client::clock;
 use tess_protocol::SubnetId;
 use tess_protocol::api::{Rejection, Request, Response};
-use tess_server::{Dials, Limits, Proxies, Server, Service, SessionId, TlsAcceptor, parameter};
+use tess_server::{
+    CertificateBytes, Dials, Limits, Proxies, Server, ServerCertificate, Service, SessionId, TlsAcceptor,
+    parameter,
+};
 use tokio::sync::{Notify, mpsc};
 use tokio::{task, time};
 
@@ -35,7 +38,10 @@ pub(crate) enum Input {
     Full(SessionId),
     Drained(SessionId),
     Closed(SessionId),
-    Samples(u64, Samples),
+    /// The answer to [`Output::Sample`].
+    Samples(Question, Samples),
+    /// The process of this thread has ended, and all its sessions with it.
+    Lost(usize),
 }
 
 /// What the main thread tells a connection thread.
@@ -46,8 +52,16 @@ pub(crate) enum Output {
     AwaitRoom(SessionId),
     /// Ends a session, or all of them, once what is queued has been written, and tells the clients why.
     Close(Option<SessionId>, String),
-    /// Asks for [`Input::Samples`] with this number.
-    Sample(u64),
+    Sample(Question),
+    /// The gateway's new certificate, for a worker. Threads share the gateway's own.
+    Certificate(CertificateBytes),
+}
+
+/// One request for one thread's samples.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Question {
+    pub(crate) number: u64,
+    pub(crate) thread: usize,
 }
 
 /// Messages between threads, whose bytes count towards a total until they are dropped.
@@ -67,15 +81,29 @@ pub(crate) struct Unhandled(Arc<AtomicUsize>);
 pub(crate) struct ConnectionThread {
     pub(crate) limits: Limits,
     pub(crate) proxies: Proxies,
-    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) tls: Option<Tls>,
     pub(crate) dials: Dials,
     pub(crate) inputs: mpsc::UnboundedSender<Batch<Input>>,
     pub(crate) outputs: mpsc::UnboundedReceiver<Batch<Output>>,
 }
 
+/// A certificate, and the acceptor that presents it.
+#[derive(Clone)]
+pub(crate) struct Tls {
+    pub(crate) certificate: Arc<ServerCertificate>,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub(crate) fn new(certificate: Arc<ServerCertificate>) -> anyhow::Result<Self> {
+        Ok(Self { acceptor: certificate.clone().acceptor()?, certificate })
+    }
+}
+
 /// Gathers the inputs of one burst.
 struct Inbox {
     server: Rc<Server>,
+    certificate: Option<Arc<ServerCertificate>>,
     inputs: RefCell<Vec<Input>>,
     bytes: Cell<usize>,
     /// The server's count of received bytes when requests last came.
@@ -131,9 +159,17 @@ impl ConnectionThread {
         let server = Server::new(self.limits);
         server.expect_proxies(self.proxies);
         let (inputs, bytes, counted_bytes, sent_bytes, has_inputs) = Default::default();
-        let inbox =
-            Rc::new(Inbox { server: server.clone(), inputs, bytes, counted_bytes, sent_bytes, has_inputs });
-        task::spawn_local(server.serve_dials(self.dials, self.tls, inbox.clone()));
+        let (certificate, acceptor) = self.tls.map(|tls| (tls.certificate, tls.acceptor)).unzip();
+        let inbox = Rc::new(Inbox {
+            server: server.clone(),
+            certificate,
+            inputs,
+            bytes,
+            counted_bytes,
+            sent_bytes,
+            has_inputs,
+        });
+        task::spawn_local(server.serve_dials(self.dials, acceptor, inbox.clone()));
         task::spawn_local(inbox.clone().send_batches(self.inputs, pacer));
         while let Some(mut batch) = self.outputs.recv().await {
             batch.take(clock::now()).for_each(|output| inbox.perform(output));
@@ -185,7 +221,9 @@ impl Inbox {
             Output::AwaitRoom(_) => {}
             Output::Close(Some(session), reason) => self.server.close(session, &reason),
             Output::Close(None, reason) => self.server.close_all(&reason),
-            Output::Sample(number) => self.push(Input::Samples(number, metrics::of_thread(&self.server))),
+            Output::Sample(question) => self.push(Input::Samples(question, metrics::of_thread(&self.server))),
+            // The gateway has found it usable.
+            Output::Certificate(bytes) => _ = self.certificate.as_ref().map(|own| own.replace(bytes)),
         }
     }
 }

@@ -183,7 +183,7 @@ impl Gateway {
     }
 
     /// Returns once each connection thread has done all that it was told.
-    pub(crate) async fn ask_threads(&self) -> Vec<Samples> {
+    pub(crate) async fn ask_threads(&self) -> Samples {
         let answers = self.state.borrow().clients.outboxes.ask_each();
         answers.await
     }
@@ -200,10 +200,7 @@ impl Gateway {
     }
 
     pub(crate) async fn metrics(&self, unaccepting: Duration) -> tess_server::Reply {
-        let of_threads = self.ask_threads().await.into_iter().reduce(|mut sums, samples| {
-            sums.iter_mut().zip(samples).for_each(|((_, sum), (_, value))| *sum += value);
-            sums
-        });
+        let of_threads = self.ask_threads().await;
         let state = self.state.borrow();
         let (counters, (feeds, subscribers)) = (&state.clients.counters, state.subscriptions.counts());
         let plain = [
@@ -219,6 +216,7 @@ impl Gateway {
             ("subscribers", subscribers as u64),
             ("feeds_refused_total", counters.feeds_refused),
             ("updates_total", counters.updates),
+            ("lost_workers_total", counters.lost_workers),
         ];
         let of_subnet =
             |name: &'static str| move |(subnet, value)| (format!("{name}{{subnet=\"{subnet}\"}}"), value);
@@ -237,7 +235,7 @@ impl Gateway {
             .into_iter()
             .chain(tess_server::process::samples())
             .map(|(name, value)| (name.into(), value))
-            .chain(of_threads.into_iter().flatten());
+            .chain(of_threads);
         tess_server::metrics_page(
             plain.chain(labelled).map(|(name, value)| (format!("tess_gateway_{name}"), value)),
         )
@@ -269,9 +267,18 @@ impl State {
                     self.subscriptions.drained(clock::now(), session, &mut self.clients);
                 }
                 Input::Closed(session) => self.closed(session),
-                Input::Samples(number, samples) => self.clients.outboxes.answer(number, samples),
+                Input::Samples(question, samples) => self.clients.outboxes.answer(question, samples),
+                Input::Lost(thread) => self.lost(thread),
             }
         }
+    }
+
+    fn lost(&mut self, thread: usize) {
+        let Clients { sessions, outboxes, counters, .. } = &mut self.clients;
+        counters.lost_workers += 1;
+        outboxes.lose(thread);
+        let its_own = Vec::from_iter(sessions.keys().copied().filter(|it| outboxes.thread_of(*it) == thread));
+        its_own.into_iter().for_each(|session| self.closed(session));
     }
 
     fn closed(&mut self, session: SessionId) {

@@ -26,12 +26,13 @@ mod reads;
 mod shares;
 mod sizes;
 mod subscriptions;
+mod supervisor;
 mod threads;
 mod times;
 mod unknown_subnets;
 mod upstream;
 mod window;
-mod workers;
+mod worker;
 
 /// A table whose keys strangers may choose. Its hash is quick, and has a random seed.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;

@@ -6,19 +6,17 @@ use std::time::Instant;
 use tess_client::clock;
 use tess_protocol::api::Response;
 use tess_server::SessionId;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
-use crate::Map;
-use crate::connection_thread::{Batch, Output, Unhandled};
-use crate::metrics::Samples;
+use crate::connection_thread::{Batch, Output, Question, Unhandled};
+use crate::metrics::{Samples, ThreadSamples};
 
 /// What gathers for each connection thread, until [`Outboxes::flush`].
 pub(crate) struct Outboxes {
     threads: Vec<Outbox>,
     /// The bytes of proofs that have been sent, and that their threads have yet to copy out.
     sent_bytes: Unhandled,
-    /// Those who wait for the threads' samples, by the number of their question.
-    askers: RefCell<Map<u64, mpsc::Sender<Samples>>>,
+    samples: watch::Sender<ThreadSamples>,
     questions: Cell<u64>,
 }
 
@@ -30,9 +28,10 @@ struct Outbox {
 
 impl Outboxes {
     pub(crate) fn new(senders: Vec<mpsc::UnboundedSender<Batch<Output>>>) -> Self {
+        let samples = watch::Sender::new(ThreadSamples::new(senders.len()));
         let threads = senders.into_iter().map(|sender| Outbox { sender, outputs: RefCell::default() });
-        let (sent_bytes, askers, questions) = Default::default();
-        Self { threads: threads.collect(), sent_bytes, askers, questions }
+        let (sent_bytes, questions) = Default::default();
+        Self { threads: threads.collect(), sent_bytes, samples, questions }
     }
 
     pub(crate) fn respond(&self, session: SessionId, response: Response) {
@@ -53,26 +52,31 @@ impl Outboxes {
     }
 
     pub(crate) fn close_all(&self, reason: &str) {
-        self.push_to_each(|| Output::Close(None, reason.into()));
+        self.push_to_each(|_| Output::Close(None, reason.into()));
     }
 
-    /// Each thread's samples, once it has handled all that has gathered for it.
-    pub(crate) fn ask_each(&self) -> impl Future<Output = Vec<Samples>> + use<> {
-        let (count, number) = (self.threads.len(), self.questions.replace(self.questions.get() + 1));
-        let ((sender, mut answers), mut askers) = (mpsc::channel(count), self.askers.borrow_mut());
-        askers.retain(|_, asker| !asker.is_closed());
-        askers.insert(number, sender);
-        self.push_to_each(|| Output::Sample(number));
+    /// The sums of the threads' samples, once each has handled all that has gathered for it, or has been lost.
+    pub(crate) fn ask_each(&self) -> impl Future<Output = Samples> + use<> {
+        self.questions.update(|questions| questions + 1);
+        let (number, mut samples) = (self.questions.get(), self.samples.subscribe());
+        self.push_to_each(|thread| Output::Sample(Question { number, thread }));
         self.flush(clock::now());
         async move {
-            let mut all = Vec::new();
-            while all.len() < count && answers.recv_many(&mut all, count).await > 0 {}
-            all
+            samples.wait_for(|it| it.have_all_answered(number)).await.map(|it| it.sums()).unwrap_or_default()
         }
     }
 
-    pub(crate) fn answer(&self, number: u64, samples: Samples) {
-        self.askers.borrow().get(&number).map(|asker| asker.try_send(samples));
+    pub(crate) fn answer(&self, question: Question, samples: Samples) {
+        self.samples.send_modify(|all| all.set(question, samples));
+    }
+
+    /// Nobody waits any longer for what the thread has been asked.
+    pub(crate) fn lose(&self, thread: usize) {
+        self.samples.send_modify(|all| all.lose(Question { number: self.questions.get(), thread }));
+    }
+
+    pub(crate) fn thread_of(&self, session: SessionId) -> usize {
+        (session.number % self.threads.len() as u64) as usize
     }
 
     /// `now` is when the states among them were judged to be current.
@@ -89,12 +93,14 @@ impl Outboxes {
         self.sent_bytes.bytes()
     }
 
-    fn push_to_each(&self, output: impl Fn() -> Output) {
-        self.threads.iter().for_each(|thread| thread.outputs.borrow_mut().0.push(output()));
+    fn push_to_each(&self, output: impl Fn(usize) -> Output) {
+        for (index, thread) in self.threads.iter().enumerate() {
+            thread.outputs.borrow_mut().0.push(output(index));
+        }
     }
 
     fn push(&self, session: SessionId, output: Output, bytes: usize) {
-        let thread = &self.threads[(session.number % self.threads.len() as u64) as usize];
+        let thread = &self.threads[self.thread_of(session)];
         let (outputs, total) = &mut *thread.outputs.borrow_mut();
         outputs.push(output);
         *total += bytes;

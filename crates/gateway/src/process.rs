@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use hyper::StatusCode;
 use tess_protocol::Network;
-use tess_server::process::{listen, raise_open_files, read_network, reserve_files, start_tls, with_log};
+use tess_server::process::{
+    follow_certificate, listen, raise_open_files, read_network, reserve_files, with_log,
+};
 use tess_server::{ADMIN_LIMITS, Acceptor, Reply, reply, serve_admin};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,16 +21,17 @@ use tokio::sync::mpsc;
 use tokio::task;
 use tokio::time::{sleep, timeout};
 
+use crate::connection_thread::Tls;
 use crate::gateway::Gateway;
 use crate::sizes::Sizes;
 use crate::threads::{Joined, Threads};
 use crate::upstream::Upstream;
-use crate::{Config, Interceptor, workers};
+use crate::{Config, Interceptor, worker};
 
 /// Files for the admin port and for the process itself.
 const SPARE_FILES: usize = 512;
 const DRAIN_POLL: Duration = Duration::from_millis(50);
-/// The threads get at least this long to close their connections. A worker that has ended never does.
+/// The threads get at least this long to close their connections. A worker that has stopped never does.
 const CLOSE_TIME_MIN: Duration = Duration::from_secs(2);
 const STOPPING: &str = "this gateway is stopping; use another";
 
@@ -61,7 +64,7 @@ pub fn run(args: &Args) -> Result<()> {
 /// The same, with something between the gateway and its clients.
 pub fn run_intercepted(args: &Args, interceptor: impl Interceptor) -> Result<()> {
     if args.worker {
-        return workers::run();
+        return worker::run();
     }
     let config = Config::read(&args.config)?;
     with_log(&config.log, || false, || run_logged(args, &config, interceptor))
@@ -77,7 +80,7 @@ fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Re
     let mut sizes = Sizes::new(config, cores, files);
     reserve_files(sizes.connections.min(files));
 
-    let threads = Threads::start(&args.config, config, sizes)?;
+    let threads = Threads::start(&args.config, config, sizes);
     sizes.threads = threads.count();
     let pacer = threads.pacer.clone();
     let process = Process { config, network, sizes, threads };
@@ -105,7 +108,7 @@ impl Process<'_> {
         let (config, limits) = (self.config, self.sizes.of_a_thread(&self.config.listen));
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
+        let tls = config.api_tls.as_ref().map(|files| Tls::new(follow_certificate(files)?)).transpose()?;
         // Without a certificate there is nothing to reload, but the signal must not end the process.
         let _hangups = signal(SignalKind::hangup())?;
 
@@ -149,7 +152,7 @@ impl Process<'_> {
         };
         tokio::select! {
             () = acceptor.accept(listener, self.sizes.proxy_headers) => {}
-            Some(_) = workers.join_next() => return Err(anyhow!("one of this gateway's worker processes has ended")),
+            Some(error) = workers.join_next() => return Err(error?),
             ended = follow_orders(&*interceptor), if is_supervised => return ended,
             () = terminated => {}
             _ = interrupt.recv() => gateway.give_notice(),

@@ -1,23 +1,22 @@
 //! Starts the connection threads and the pool's, and joins them to the main thread.
 
-use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc as blocking};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use tess_server::{Acceptor, Limits, Proxies, TlsAcceptor};
+use anyhow::Result;
+use tess_server::{Acceptor, Limits, PassedDials, Proxies};
 use tokio::runtime::{Handle, LocalRuntime};
 use tokio::sync::mpsc;
 use tokio::task::{self, JoinSet};
 
 use crate::Config;
-use crate::connection_thread::{Batch, ConnectionThread, Input};
+use crate::connection_thread::{Batch, ConnectionThread, Input, Tls};
 use crate::outboxes::Outboxes;
 use crate::pacer::Pacer;
 use crate::sizes::Sizes;
-use crate::workers::Worker;
+use crate::supervisor::Supervisor;
 
 /// The threads that serve no connection have this many bursts for each of the others', since every request waits for them twice.
 const INNER_BURSTS: u32 = 4;
@@ -29,7 +28,7 @@ const THREADS_FOR_A_POOL_THREAD: usize = 4;
 pub(crate) struct Threads {
     /// One of these two is empty. If both are, the main thread serves the connections too.
     connections: Vec<blocking::Sender<ConnectionThread>>,
-    workers: Vec<Worker>,
+    workers: Vec<Supervisor>,
     at_once: usize,
     /// The runtime of the pool's tasks, which verify every proof, unless they are on the main thread.
     pub(crate) pool: Option<Handle>,
@@ -42,17 +41,17 @@ pub(crate) struct Joined {
     pub(crate) acceptor: Arc<Acceptor>,
     pub(crate) inputs: mpsc::UnboundedReceiver<Batch<Input>>,
     pub(crate) outboxes: Outboxes,
-    /// Each ends when its process does.
-    pub(crate) workers: JoinSet<io::Result<()>>,
+    /// Each ends only if its process cannot be started.
+    pub(crate) workers: JoinSet<anyhow::Error>,
 }
 
 impl Threads {
     /// Starts as many of them as the machine allows. Their bursts begin together, so the main thread gets their requests at once.
-    pub(crate) fn start(file: &Path, config: &Config, sizes: Sizes) -> Result<Self> {
+    pub(crate) fn start(file: &Path, config: &Config, sizes: Sizes) -> Self {
         let (epoch, linger, inner_period) = (Instant::now(), config.linger(), config.linger() / INNER_BURSTS);
         let (workers, count) = if sizes.has_workers { (sizes.threads, 0) } else { (0, sizes.threads) };
-        let workers = (0..workers).map(|index| Worker::start(file, config, sizes, index, epoch));
-        let workers = workers.collect::<Result<Vec<_>>>().context("cannot start a worker process")?;
+        let workers =
+            Vec::from_iter((0..workers).map(|thread| Supervisor::new(file, config, sizes, thread, epoch)));
         let warn = |error: &_| tracing::warn!("going on with fewer threads: {error}");
         let start = |_| {
             let (sender, part) = blocking::channel::<ConnectionThread>();
@@ -69,7 +68,7 @@ impl Threads {
             spawn("pool", pacer, |runtime, _| runtime.block_on(std::future::pending())).inspect_err(warn).ok()
         });
         let pacer = Arc::new(Pacer::new(epoch, if others == 0 { linger } else { inner_period }));
-        Ok(Self { connections, workers, at_once: sizes.at_once, pool: pool.flatten(), pacer })
+        Self { connections, workers, at_once: sizes.at_once, pool: pool.flatten(), pacer }
     }
 
     /// How many serve connections.
@@ -78,14 +77,20 @@ impl Threads {
     }
 
     /// Must be called in the main thread's runtime. The limits are those of one thread.
-    pub(crate) fn join(&mut self, limits: &Limits, proxies: &Proxies, tls: Option<&TlsAcceptor>) -> Joined {
+    pub(crate) fn join(&mut self, limits: &Limits, proxies: &Proxies, tls: Option<&Tls>) -> Joined {
         let (acceptor, dials) = Acceptor::new((self.count(), self.at_once), limits, proxies.clone());
         let (sender, inputs) = mpsc::unbounded_channel();
         let (mut started, mut workers) = (std::mem::take(&mut self.workers).into_iter(), JoinSet::new());
         let outboxes = dials.into_iter().enumerate().map(|(index, dials)| {
             let (outbox, outputs) = mpsc::unbounded_channel();
             if let Some(worker) = started.next() {
-                workers.spawn_local(worker.run(dials, sender.clone(), outputs));
+                let certificate = tls.map(|tls| tls.certificate.clone());
+                workers.spawn_local(worker.run(
+                    PassedDials::new(dials),
+                    certificate,
+                    sender.clone(),
+                    (outbox.clone(), outputs),
+                ));
                 return outbox;
             }
             let (limits, proxies, tls) = (limits.clone(), proxies.clone(), tls.cloned());

@@ -26,7 +26,7 @@ use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub const DIALS_IN_TRANSIT_MAX: usize = 256;
 /// How often a listener that has stopped accepting looks at the threads again.
 pub(crate) const ADMISSION_POLL: Duration = Duration::from_millis(2);
 
+const ABSENCE_POLL: Duration = Duration::from_millis(100);
+
 /// A listener lets other tasks run after accepting this many connections.
 pub(crate) const ACCEPTS_AT_ONCE: u64 = 32;
 
@@ -83,7 +85,18 @@ pub struct Acceptor {
 struct Thread {
     dials: mpsc::Sender<Dial>,
     connections: AtomicUsize,
-    waiting_addresses: Arc<AtomicUsize>,
+    status: Arc<ThreadStatus>,
+}
+
+/// What the acceptor knows of a thread, besides its connections.
+#[derive(Default)]
+pub(crate) struct ThreadStatus {
+    /// The addresses whose first bytes have come and which wait for a turn, and the new ones that are in transit.
+    pub(crate) waiting_addresses: AtomicUsize,
+    /// Whether its connections hold over half of its buffers.
+    pub(crate) is_short_of_buffers: AtomicBool,
+    /// Whether it is in another process, which is silent or has ended.
+    pub(crate) is_absent: AtomicBool,
 }
 
 /// The size of the kernel's backlog, and what has happened since it was chosen.
@@ -98,10 +111,9 @@ struct Backlog {
 /// One thread's end of an [`Acceptor`].
 pub struct Dials {
     pub(crate) receiver: mpsc::Receiver<Dial>,
-    pub(crate) thread: usize,
-    pub(crate) threads: usize,
-    /// The addresses whose first bytes have come and which wait for a turn, and the new ones that are in transit.
-    pub(crate) waiting_addresses: Arc<AtomicUsize>,
+    /// The number of its first session, and the step to the next. No two sessions of a port have the same.
+    pub(crate) numbering: (u64, u64),
+    pub(crate) status: Arc<ThreadStatus>,
 }
 
 /// An accepted connection on its way to its thread.
@@ -133,10 +145,10 @@ impl Acceptor {
         proxies: Proxies,
     ) -> (Arc<Self>, Vec<Dials>) {
         let pair = |thread| {
-            let ((dials, receiver), waiting) =
-                (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<AtomicUsize>::default());
-            let own = Thread { dials, connections: AtomicUsize::new(0), waiting_addresses: waiting.clone() };
-            (own, Dials { receiver, thread, threads, waiting_addresses: waiting })
+            let ((dials, receiver), status) =
+                (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<ThreadStatus>::default());
+            let own = Thread { dials, connections: AtomicUsize::new(0), status: status.clone() };
+            (own, Dials { receiver, numbering: (thread as u64, threads as u64), status })
         };
         let (threads, ends) = (0..threads).map(pair).unzip();
         let acceptor = Self {
@@ -198,10 +210,20 @@ impl Acceptor {
         Duration::from_micros(self.closed_micros.load(Ordering::Relaxed))
     }
 
-    /// Waits while too many are on their way to its thread.
+    /// Waits while too many are on their way to its thread. It drops the dial if that thread is absent meanwhile, since all others wait too.
     async fn send(self: &Arc<Self>, socket: TcpStream, address: SocketAddr) {
         let assignment = Box::new(self.assign(address));
-        _ = self.threads[assignment.thread].dials.send(Dial { socket, address, assignment }).await;
+        let thread = &self.threads[assignment.thread];
+        let absence = async {
+            while !thread.is_absent() {
+                time::sleep(ABSENCE_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = thread.dials.send(Dial { socket, address, assignment }) => {}
+            () = absence => {}
+        }
     }
 
     fn assign(self: &Arc<Self>, address: SocketAddr) -> Assignment {
@@ -217,11 +239,14 @@ impl Acceptor {
             own.find(|thread| !self.is_full(*thread)).or_else(|| self.with_room())
         };
         // Only its own thread can evict a connection, so when all are full they take turns.
-        let thread =
-            thread.unwrap_or_else(|| self.overflows.fetch_add(1, Ordering::Relaxed) % self.threads.len());
+        let thread = thread.unwrap_or_else(|| {
+            let count = self.threads.len();
+            let mut turns = (0..count).map(|_| self.overflows.fetch_add(1, Ordering::Relaxed) % count);
+            turns.find(|thread| !self.threads[*thread].is_absent()).unwrap_or(0)
+        });
         *homes.entry((origin, thread)).or_default() += 1;
         self.threads[thread].connections.fetch_add(1, Ordering::Relaxed);
-        self.threads[thread].waiting_addresses.fetch_add(is_new.into(), Ordering::Relaxed);
+        self.threads[thread].status.waiting_addresses.fetch_add(is_new.into(), Ordering::Relaxed);
         Assignment { acceptor: self.clone(), origin, thread, is_new_in_transit: is_new }
     }
 
@@ -240,12 +265,17 @@ impl Acceptor {
     fn has_enough(&self) -> bool {
         match self.takers().next() {
             Some(_) => self.takers().all(|thread| self.threads[thread].has_enough()),
-            None => self.threads.iter().all(Thread::has_enough),
+            None => self.threads.iter().all(|thread| thread.has_enough() || thread.is_absent()),
         }
     }
 
+    /// A thread that is short of buffers would soon evict, so it counts as full while another has both places and buffers.
     fn is_full(&self, thread: usize) -> bool {
-        self.load(thread) >= self.places
+        let has_places = |thread: usize| self.load(thread) < self.places && !self.threads[thread].is_absent();
+        let is_short =
+            |thread: usize| self.threads[thread].status.is_short_of_buffers.load(Ordering::Relaxed);
+        !has_places(thread)
+            || is_short(thread) && (0..self.threads.len()).any(|other| has_places(other) && !is_short(other))
     }
 
     fn load(&self, thread: usize) -> usize {
@@ -270,8 +300,12 @@ impl Backlog {
 }
 
 impl Thread {
+    fn is_absent(&self) -> bool {
+        self.status.is_absent.load(Ordering::Relaxed)
+    }
+
     fn waiting(&self) -> usize {
-        self.waiting_addresses.load(Ordering::Relaxed)
+        self.status.waiting_addresses.load(Ordering::Relaxed)
     }
 
     fn has_enough(&self) -> bool {
@@ -282,7 +316,10 @@ impl Thread {
 impl Counted for Assignment {
     fn has_arrived(&mut self) {
         let was_counted = std::mem::take(&mut self.is_new_in_transit);
-        self.acceptor.threads[self.thread].waiting_addresses.fetch_sub(was_counted.into(), Ordering::Relaxed);
+        self.acceptor.threads[self.thread]
+            .status
+            .waiting_addresses
+            .fetch_sub(was_counted.into(), Ordering::Relaxed);
     }
 }
 
@@ -361,6 +398,18 @@ mod tests {
             trickle.push_mut(assign(1, host)).has_arrived();
         }
         assert_eq!(loads(), [32, 0, 0, 0, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn an_absent_thread_gets_no_dial_and_one_that_is_short_of_buffers_only_if_all_are() {
+        let (acceptor, dials) = Acceptor::new((3, 1), &limits(2), Proxies::default());
+        let assign = || acceptor.assign(([10, 0, 0, 1], 1).into());
+        let _first = assign();
+
+        dials[0].status.is_absent.store(true, Ordering::Relaxed);
+        dials[1].status.is_short_of_buffers.store(true, Ordering::Relaxed);
+
+        assert_eq!([(); 8].map(|()| assign()).map(|it| it.thread), [2, 2, 1, 1, 1, 2, 1, 2]);
     }
 
     #[test]

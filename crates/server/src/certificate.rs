@@ -1,14 +1,17 @@
 //! The server's TLS certificate, which can be replaced while it runs.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::transport::HTTP2;
@@ -24,32 +27,67 @@ pub enum TlsError {
     Mismatch(#[from] rustls::Error),
 }
 
-/// A certificate chain and its key, and the PEM files that they come from.
-#[derive(Debug)]
+/// A certificate chain and its private key, in DER.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertificateBytes {
+    chain: Vec<Vec<u8>>,
+    key: Vec<u8>,
+}
+
+/// The certificate that a server presents.
 pub struct ServerCertificate {
-    chain_file: PathBuf,
-    key_file: PathBuf,
-    current: RwLock<Arc<CertifiedKey>>,
+    current: watch::Sender<(CertificateBytes, Arc<CertifiedKey>)>,
+}
+
+impl CertificateBytes {
+    /// Both files are in PEM.
+    pub fn read(chain_file: &Path, key_file: &Path) -> Result<Self, TlsError> {
+        let chain = CertificateDer::pem_file_iter(chain_file)
+            .and_then(|chain| chain.map(|it| Ok(it?.to_vec())).collect())
+            .map_err(|error| TlsError::Certificate(chain_file.into(), error))?;
+        let key =
+            PrivateKeyDer::from_pem_file(key_file).map_err(|error| TlsError::Key(key_file.into(), error))?;
+        Ok(Self { chain, key: key.secret_der().into() })
+    }
+
+    fn parse(&self) -> Result<Arc<CertifiedKey>, TlsError> {
+        let chain = self.chain.iter().cloned().map(CertificateDer::from).collect();
+        let key =
+            PrivateKeyDer::try_from(self.key.clone()).map_err(|why| rustls::Error::General(why.into()))?;
+        Ok(Arc::new(CertifiedKey::from_der(chain, key, &aws_lc_rs::default_provider())?))
+    }
 }
 
 impl ServerCertificate {
-    pub fn read(chain_file: &Path, key_file: &Path) -> Result<Arc<Self>, TlsError> {
-        let current = RwLock::new(read(chain_file, key_file)?);
-        Ok(Arc::new(Self { chain_file: chain_file.into(), key_file: key_file.into(), current }))
+    pub fn new(bytes: CertificateBytes) -> Result<Arc<Self>, TlsError> {
+        let parsed = bytes.parse()?;
+        Ok(Arc::new(Self { current: watch::Sender::new((bytes, parsed)) }))
     }
 
-    /// Reads the files again, for connections that are made from now on. After an error the old certificate stays.
-    /// Returns whether the chain has changed.
-    pub fn reload(&self) -> Result<bool, TlsError> {
-        let new = read(&self.chain_file, &self.key_file)?;
-        let mut current = self.current.write().unwrap_or_else(PoisonError::into_inner);
-        Ok(std::mem::replace(&mut *current, new).cert != current.cert)
+    /// For connections that are made from now on. After an error the old certificate stays. Returns whether it has changed.
+    pub fn replace(&self, bytes: CertificateBytes) -> Result<bool, TlsError> {
+        if bytes == self.current.borrow().0 {
+            return Ok(false);
+        }
+        let parsed = bytes.parse()?;
+        self.current.send_replace((bytes, parsed));
+        Ok(true)
+    }
+
+    pub fn bytes(&self) -> CertificateBytes {
+        self.current.borrow().0.clone()
+    }
+
+    /// Returns the certificate as soon as it differs from `known`.
+    pub async fn other_than(&self, known: &CertificateBytes) -> CertificateBytes {
+        _ = self.current.subscribe().wait_for(|(bytes, _)| bytes != known).await;
+        self.bytes()
     }
 
     /// The Unix time at which the server's own certificate expires.
     pub fn expiry(&self) -> Option<u64> {
-        let current = self.current.read().unwrap_or_else(PoisonError::into_inner);
-        let (_, own) = x509_parser::parse_x509_certificate(current.cert.first()?).ok()?;
+        let current = self.current.borrow();
+        let (_, own) = x509_parser::parse_x509_certificate(current.0.chain.first()?).ok()?;
         own.validity().not_after.timestamp().try_into().ok()
     }
 
@@ -71,14 +109,13 @@ impl ServerCertificate {
 
 impl ResolvesServerCert for ServerCertificate {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
-        Some(self.current.read().unwrap_or_else(PoisonError::into_inner).clone())
+        Some(self.current.borrow().1.clone())
     }
 }
 
-fn read(chain_file: &Path, key_file: &Path) -> Result<Arc<CertifiedKey>, TlsError> {
-    let chain = CertificateDer::pem_file_iter(chain_file).and_then(Iterator::collect);
-    let chain = chain.map_err(|error| TlsError::Certificate(chain_file.into(), error))?;
-    let key =
-        PrivateKeyDer::from_pem_file(key_file).map_err(|error| TlsError::Key(key_file.into(), error))?;
-    Ok(Arc::new(CertifiedKey::from_der(chain, key, &aws_lc_rs::default_provider())?))
+/// It leaves out the key.
+impl fmt::Debug for ServerCertificate {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("ServerCertificate").finish_non_exhaustive()
+    }
 }

@@ -1,12 +1,14 @@
 //! Dials for a thread of another process. The [`Acceptor`](crate::Acceptor) treats it as any other thread: its sockets are passed
 //! over a Unix socket, and it reports what has become of them.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use socket2::{Domain, Socket, Type};
@@ -15,11 +17,34 @@ use tokio::{task, time};
 use tokio_seqpacket::UnixSeqpacket;
 use tokio_seqpacket::ancillary::{AncillaryMessageWriter, OwnedAncillaryMessage};
 
-use crate::acceptor::{ADMISSION_POLL, Counted, DIALS_IN_TRANSIT_MAX, Dial, Dials};
+use crate::acceptor::{ADMISSION_POLL, Counted, DIALS_IN_TRANSIT_MAX, Dial, Dials, ThreadStatus};
 
 /// Of dials, or of the numbers of those that have ended. The kernel allows 253 files in a message.
 const ITEMS_A_MESSAGE: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 32 * ITEMS_A_MESSAGE;
+
+/// The other process reports at least this often. Its silence is counted in these periods, and not in time, so that a process which was
+/// itself paused does not blame the other.
+const HEARTBEAT: Duration = Duration::from_millis(250);
+const SILENT_BEATS_TO_ABSENCE: u32 = 3;
+/// Its clients have dialled again by then.
+const SILENT_BEATS_MAX: u32 = 16;
+/// Many processes may start at once on few cores.
+const SILENT_BEATS_AT_START_MAX: u32 = 240;
+/// A process's sessions are numbered so many steps after those of the one that it replaces.
+const SESSIONS_A_PROCESS: u64 = 1 << 36;
+
+/// The accepting process's end of a thread that runs in other processes, one after another.
+pub struct PassedDials(Dials);
+
+/// Why dials can no longer be passed to a process.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerFault {
+    #[error("it has ended")]
+    Ended(#[from] io::Error),
+    #[error("it has stopped answering")]
+    Silent,
+}
 
 /// What has happened in the other process. Dials are numbered from 0, in the order in which they were passed.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -27,6 +52,7 @@ struct Report {
     /// How many dials have reached their thread in all.
     arrived: u64,
     waiting_addresses: usize,
+    is_short_of_buffers: bool,
     /// Since the last report.
     ended: Vec<u64>,
 }
@@ -42,55 +68,112 @@ enum Event {
     Ended(u64),
 }
 
-impl Dials {
-    /// The sockets for [`Dials::pass_on`] and [`Dials::passed`].
+impl PassedDials {
+    pub fn new(dials: Dials) -> Self {
+        Self(dials)
+    }
+
+    /// The sockets for [`Self::pass_on`] and [`Dials::passed`].
     pub fn socket_pair() -> io::Result<(OwnedFd, OwnedFd)> {
         let (one, other) = Socket::pair(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
         Ok((one.into(), other.into()))
     }
 
-    /// Passes each dial to another process, and counts it as this thread's until that reports its end. Returns once that process has gone.
-    pub async fn pass_on(mut self, socket: OwnedFd) -> io::Result<()> {
+    /// What the next process must give [`Dials::passed`].
+    pub fn next_numbering(&mut self) -> (u64, u64) {
+        let (first, step) = self.0.numbering;
+        self.0.numbering.0 += SESSIONS_A_PROCESS * step;
+        (first, step)
+    }
+
+    /// Passes each dial to another process, and counts it as this thread's until that reports its end, or until this is dropped.
+    /// `has_reported` is set once that process runs.
+    pub async fn pass_on(&mut self, socket: OwnedFd, has_reported: &Cell<bool>) -> WorkerFault {
+        let (status, silent_beats) = (self.0.status.clone(), Cell::new(0));
+        let heard = || {
+            silent_beats.set(0);
+            has_reported.set(true);
+            status.is_absent.store(false, Ordering::Relaxed);
+        };
+        let watch = async {
+            while silent_beats.get()
+                < if has_reported.get() { SILENT_BEATS_MAX } else { SILENT_BEATS_AT_START_MAX }
+            {
+                time::sleep(HEARTBEAT).await;
+                silent_beats.update(|beats| beats + 1);
+                if has_reported.get() && silent_beats.get() >= SILENT_BEATS_TO_ABSENCE {
+                    status.is_absent.store(true, Ordering::Relaxed);
+                }
+            }
+        };
+        tokio::select! {
+            error = self.exchange(socket, heard) => error.err().unwrap_or(ErrorKind::UnexpectedEof.into()).into(),
+            () = watch => WorkerFault::Silent,
+        }
+    }
+
+    /// Has the acceptor choose other threads until the next process reports.
+    pub fn mark_absent(&mut self) {
+        self.0.status.is_absent.store(true, Ordering::Relaxed);
+    }
+
+    async fn exchange(&mut self, socket: OwnedFd, heard: impl Fn()) -> io::Result<()> {
         let (socket, mut buffer) = (UnixSeqpacket::try_from(socket)?, vec![0; MESSAGE_BYTES_MAX]);
         let (mut in_transit, mut open) = (VecDeque::<Box<dyn Counted>>::new(), BTreeMap::new());
-        let (mut dials, mut arrived, mut waiting) = (Vec::new(), 0, 0);
+        let (Dials { receiver, status, .. }, mut dials, mut arrived) = (&mut self.0, Vec::new(), 0);
+        let mut waiting = ReportedWaiting(status, 0);
         loop {
             let room = (DIALS_IN_TRANSIT_MAX - in_transit.len()).min(ITEMS_A_MESSAGE);
             tokio::select! {
-                1.. = self.receiver.recv_many(&mut dials, room) => {
+                1.. = receiver.recv_many(&mut dials, room) => {
                     send_dials(&socket, &dials).await?;
                     in_transit.extend(dials.drain(..).map(|dial| dial.assignment));
                 }
                 length = socket.recv(&mut buffer) => {
                     let length @ 1.. = length? else { return Ok(()) };
                     let report: Report = borsh::from_slice(&buffer[..length])?;
-                    self.waiting_addresses.fetch_add(report.waiting_addresses, Ordering::Relaxed);
-                    self.waiting_addresses.fetch_sub(waiting, Ordering::Relaxed);
+                    heard();
+                    waiting.set(report.waiting_addresses);
+                    status.is_short_of_buffers.store(report.is_short_of_buffers, Ordering::Relaxed);
                     for (number, mut assignment) in (arrived..report.arrived).zip(std::iter::from_fn(|| in_transit.pop_front())) {
                         assignment.has_arrived();
                         open.insert(number, assignment);
                     }
                     report.ended.iter().for_each(|number| drop(open.remove(number)));
-                    (arrived, waiting) = (report.arrived, report.waiting_addresses);
+                    arrived = report.arrived;
                 }
             }
         }
     }
+}
 
-    /// The other end of [`Dials::pass_on`], for this one of so many threads. The future must run beside the server, and ends once the
-    /// accepting process has gone.
-    pub fn passed(
-        socket: OwnedFd,
-        (thread, threads): (usize, usize),
-    ) -> (Self, impl Future<Output = io::Result<()>>) {
-        let ((dials, receiver), waiting) =
-            (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<AtomicUsize>::default());
-        let own = Self { receiver, thread, threads, waiting_addresses: waiting.clone() };
+/// The part of a thread's waiting addresses that its present process has reported. It ends with that process.
+struct ReportedWaiting<'a>(&'a ThreadStatus, usize);
+
+impl ReportedWaiting<'_> {
+    fn set(&mut self, count: usize) {
+        self.0.waiting_addresses.fetch_add(count, Ordering::Relaxed);
+        self.0.waiting_addresses.fetch_sub(std::mem::replace(&mut self.1, count), Ordering::Relaxed);
+    }
+}
+
+impl Drop for ReportedWaiting<'_> {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+impl Dials {
+    /// The other end of [`PassedDials::pass_on`]. The future must run beside the server, and ends once the accepting process has gone.
+    pub fn passed(socket: OwnedFd, numbering: (u64, u64)) -> (Self, impl Future<Output = io::Result<()>>) {
+        let ((dials, receiver), status) =
+            (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<ThreadStatus>::default());
+        let own = Self { receiver, numbering, status: status.clone() };
         let work = async move {
             let (socket, (sender, events)) = (UnixSeqpacket::try_from(socket)?, mpsc::unbounded_channel());
             tokio::select! {
                 ended = receive_dials(&socket, dials, sender) => ended,
-                ended = send_reports(&socket, events, &waiting) => ended,
+                ended = send_reports(&socket, events, &status) => ended,
             }
         };
         (own, work)
@@ -138,14 +221,15 @@ async fn receive_dials(
 async fn send_reports(
     socket: &UnixSeqpacket,
     mut events: mpsc::UnboundedReceiver<Event>,
-    waiting_addresses: &AtomicUsize,
+    status: &ThreadStatus,
 ) -> io::Result<()> {
     let (mut report, mut gathered) = (Report::default(), Vec::new());
     loop {
-        tokio::select! {
-            1.. = events.recv_many(&mut gathered, ITEMS_A_MESSAGE) => {}
-            () = time::sleep(ADMISSION_POLL), if report.waiting_addresses > 0 => {}
-            else => return Ok(()),
+        socket.send(&borsh::to_vec(&report)?).await?;
+        report.ended.clear();
+        let period = if report.waiting_addresses > 0 { ADMISSION_POLL } else { HEARTBEAT };
+        if time::timeout(period, events.recv_many(&mut gathered, ITEMS_A_MESSAGE)).await == Ok(0) {
+            return Ok(());
         }
         // A new connection counts as waiting only once its socket has been polled.
         task::yield_now().await;
@@ -154,9 +238,8 @@ async fn send_reports(
             report.arrived = report.arrived.max(number + 1);
             report.ended.extend(matches!(event, Event::Ended(_)).then_some(number));
         }
-        report.waiting_addresses = waiting_addresses.load(Ordering::Relaxed);
-        socket.send(&borsh::to_vec(&report)?).await?;
-        report.ended.clear();
+        report.waiting_addresses = status.waiting_addresses.load(Ordering::Relaxed);
+        report.is_short_of_buffers = status.is_short_of_buffers.load(Ordering::Relaxed);
     }
 }
 

@@ -79,7 +79,7 @@ impl Server {
         tls: Option<TlsAcceptor>,
         service: Rc<impl Service>,
     ) {
-        self.numbering.set((dials.thread as u64, dials.threads as u64));
+        self.numbering.set(dials.numbering);
         let (table, server) = (self.table.clone(), self.clone());
         table.answers_half_closed.set(tls.is_none());
         let serve =

@@ -14,7 +14,7 @@ use tess_protocol::Network;
 pub use self::listen::listen;
 pub use self::logging::{Log, LogFormat, dropped_log_lines, exit_on_panic, with_log};
 pub use self::text::{decode_text, read_text};
-pub use self::tls::{ApiTls, start_tls};
+pub use self::tls::{ApiTls, follow_certificate, start_tls};
 
 /// Raises this process's limit on open files as far as it may, and returns the limit.
 pub fn raise_open_files() -> u64 {

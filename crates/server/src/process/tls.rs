@@ -1,6 +1,7 @@
 //! Keeps a process's certificate the same as its files.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{ServerCertificate, TlsAcceptor};
+use crate::{CertificateBytes, ServerCertificate, TlsAcceptor, TlsError};
 
 /// Kubernetes and most tools that renew certificates replace the files without a signal.
 const REREAD_EVERY: Duration = Duration::from_secs(5);
@@ -25,9 +26,20 @@ pub struct ApiTls {
     pub key: PathBuf,
 }
 
-/// Reads the certificate, and reads it again every few seconds and at each SIGHUP. Call it inside a runtime.
+impl ApiTls {
+    fn read(&self) -> Result<CertificateBytes, TlsError> {
+        CertificateBytes::read(&self.certificate, &self.key)
+    }
+}
+
+/// An acceptor that presents [`follow_certificate`]'s.
 pub fn start_tls(files: &ApiTls) -> Result<TlsAcceptor> {
-    let certificate = ServerCertificate::read(&files.certificate, &files.key);
+    Ok(follow_certificate(files)?.acceptor()?)
+}
+
+/// Reads the certificate, and reads it again every few seconds and at each SIGHUP. Call it inside a runtime.
+pub fn follow_certificate(files: &ApiTls) -> Result<Arc<ServerCertificate>> {
+    let (certificate, files) = (files.read().and_then(ServerCertificate::new), files.clone());
     let certificate = certificate.context("cannot use the files under [api_tls]")?;
     let (followed, mut hangups) = (certificate.clone(), signal(SignalKind::hangup())?);
     let (asker, asked) = mpsc::sync_channel(1);
@@ -37,15 +49,15 @@ pub fn start_tls(files: &ApiTls) -> Result<TlsAcceptor> {
         }
     });
     // On a thread of its own, so that a mount which hangs holds up no client.
-    thread::Builder::new().name("certificate".into()).spawn(move || follow(&followed, &asked))?;
-    Ok(certificate.acceptor()?)
+    thread::Builder::new().name("certificate".into()).spawn(move || follow(&followed, &files, &asked))?;
+    Ok(certificate)
 }
 
 /// Logs each trouble once, and again when it is asked.
-fn follow(certificate: &ServerCertificate, asked: &mpsc::Receiver<()>) {
+fn follow(certificate: &ServerCertificate, files: &ApiTls, asked: &mpsc::Receiver<()>) {
     let (mut logged, mut is_asked) = (None, false);
     loop {
-        let reloaded = certificate.reload();
+        let reloaded = files.read().and_then(|bytes| certificate.replace(bytes));
         if reloaded.as_ref().is_ok_and(|has_changed| *has_changed || is_asked) {
             tracing::info!("reloaded the certificate");
         }

@@ -5,12 +5,12 @@ use std::net::{Shutdown, TcpStream};
 use std::num::NonZeroU16;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::{SinkExt, StreamExt};
 use rustix::process::{Pid, Signal, kill_process};
-use tess_protocol::Height;
 use tess_protocol::api::{Rejection, Request, Response, Subscription};
 use tess_protocol::keys::KeyRange;
+use tess_protocol::{Height, decode, encode};
 use tokio::io::AsyncWriteExt;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, client_async};
@@ -124,7 +124,7 @@ async fn workers_hold_more_connections_than_a_process_has_files_and_get_their_pl
     }
 }
 
-fn signal(pid: u32, signal: Signal) {
+pub(crate) fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
@@ -133,25 +133,73 @@ fn has_ended(pid: u32) -> bool {
 }
 
 #[tokio::test]
-async fn a_gateway_and_its_workers_end_together_and_only_the_gateway_heeds_sigterm() {
+async fn workers_end_with_their_gateway_and_only_the_gateway_heeds_sigterm() {
     let (net, dir) = (one_node().await, tempfile::tempdir().unwrap());
-    for case in ["a worker is killed", "the gateway is killed", "all are told to stop"] {
+    for case in ["the gateway is killed", "all are told to stop"] {
         let mut front =
             Front::start_as(&limited_launcher(&dir), &net, |it| it.limits.connections = Some(600));
         let mut socket = Socket::from_host(9, front.upgrade(), &front.address).await;
         let (gateway, workers) = (front.process.pid().unwrap(), front.process.worker_pids());
 
         match case {
-            "a worker is killed" => signal(workers[1], Signal::KILL),
             "the gateway is killed" => signal(gateway, Signal::KILL),
             _ => workers.iter().chain([&gateway]).for_each(|pid| signal(*pid, Signal::TERM)),
         }
 
-        let exit = eventually(case, async || front.process.exit()).await;
+        eventually(case, async || front.process.exit()).await;
         eventually(case, async || workers.iter().copied().all(has_ended).then_some(())).await;
-        assert_eq!(exit.contains("worker processes has ended"), case == "a worker is killed", "{exit}");
         let was_told = matches!(socket.0.next().await, Some(Ok(Message::Close(_))));
         assert_eq!(was_told, case == "all are told to stop");
+    }
+}
+
+/// One address fills a worker's 200 places, and then the next worker's.
+#[tokio::test]
+async fn a_worker_that_dies_or_stops_is_replaced_and_only_its_own_clients_are_lost() {
+    tess_cluster::raise_open_files();
+    let (net, dir) = (one_node().await, tempfile::tempdir().unwrap());
+    let front = Front::start_as(&limited_launcher(&dir), &net, |it| {
+        (it.threads, it.limits.connections) = (NonZeroU16::new(3), Some(600))
+    });
+    let watcher = async |()| {
+        let mut socket = Socket::from_host(9, front.upgrade(), &front.address).await;
+        socket.send(&[watch(7)]).await;
+        assert!(matches!(socket.receive(1).await[..], [Response::Update(7, Ok(_)), ..]));
+        socket
+    };
+    let mut sockets = Vec::new();
+
+    for (lost, fault) in [(1, Signal::KILL), (2, Signal::STOP)] {
+        while sockets.len() < 600 {
+            sockets.extend(join_all([(); 100].map(watcher)).await);
+        }
+        let (victim, handshakes) = (front.process.worker_pids()[0], front.metric("handshakes_total"));
+
+        signal(victim, fault);
+
+        eventually("its loss", async || (front.metric("lost_workers_total") == lost).then_some(())).await;
+        eventually("another", async || (front.metric("threads") == 3).then_some(())).await;
+        let metrics = ["connections", "subscribers", "refused_dials_total", "handshakes_total"];
+        assert_eq!(metrics.map(|name| front.metric(name)), [400, 400, 0, handshakes]);
+        assert!(has_ended(victim));
+        sockets = join_all(sockets.into_iter().map(|it| if_it_reads(&net, it)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect();
+        assert_eq!(sockets.len(), 400);
+    }
+    // The places of both replacements are free, or the others would have to refuse these.
+    sockets.extend(join_all([(); 200].map(watcher)).await);
+}
+
+async fn if_it_reads(net: &Net, mut socket: Socket) -> Option<Socket> {
+    socket.0.send(Message::Binary(encode(&[read_row(net, 0, Height::GENESIS)][..]).into())).await.ok()?;
+    loop {
+        let responses: Vec<Response> = decode(&socket.0.next().await?.ok()?.into_data()).unwrap();
+        if responses.iter().any(|it| matches!(it, Response::Read(0, Ok(_)))) {
+            return Some(socket);
+        }
     }
 }
 

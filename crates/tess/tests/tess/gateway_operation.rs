@@ -3,14 +3,18 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Command;
 
+use rustix::process::Signal;
 use tess_cluster::{Binary, Fault, Folder, Gateway, Lie, Options};
 use tess_node::ApiTls;
 use tess_protocol::api::{Rejection, Response};
 use tess_protocol::{Call, CellId, Nonce, SubnetId, TenantId, decode};
 
 use crate::desk::Desk;
+use crate::gateway_edge::signal;
+use crate::hoards::limited_launcher;
 use crate::net::{TESS, TIMEOUT, eventually, key};
 use crate::site::{Site, options};
 
@@ -89,6 +93,16 @@ async fn a_gateway_logs_and_exports_which_upstream_is_dead_and_which_lies() {
 
 #[tokio::test]
 async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_broken() {
+    reload_certificates(TESS.as_ref(), None).await;
+}
+
+#[tokio::test]
+async fn workers_present_their_gateways_certificate_whatever_the_files_hold() {
+    let dir = tempfile::tempdir().unwrap();
+    reload_certificates(&limited_launcher(&dir), Some(600)).await;
+}
+
+async fn reload_certificates(program: &Path, connections: Option<usize>) {
     let site = Site::with_counter(Options { gateways: 1, ..options() }).await;
     let address = site.cluster.folder().network().gateways[0].clone();
     let issue = |name: &str| {
@@ -103,8 +117,11 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
     let folder = Folder::open(site.path(".tess")).unwrap();
     let mut config = Gateway::config(&folder, &address).unwrap();
     config.api_tls = Some(ApiTls { certificate: site.path("chain.pem"), key: site.path("key.pem") });
-    let mut gateway = Gateway::start(TESS.as_ref(), &folder, "0", &config).unwrap();
+    config.limits.connections = connections;
+    let mut gateway = Gateway::start(program, &folder, "0", &config).unwrap();
     gateway.wait_ready(TIMEOUT).unwrap();
+    let workers = gateway.worker_pids();
+    assert_eq!(workers.is_empty(), connections.is_none());
     let is_trusted_by = |authority| {
         let status = site.command("status").env("SSL_CERT_FILE", authority).output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains(&format!("{address}: serving"))
@@ -116,6 +133,13 @@ async fn a_gateway_reloads_its_certificate_and_keeps_the_old_one_if_the_new_is_b
 
     fs::write(site.path("key.pem"), "not a key").unwrap();
     reload("keeping the old certificate").await;
+    workers.iter().for_each(|pid| signal(*pid, Signal::KILL));
+    let counts = || {
+        ["lost_workers_total", "threads"]
+            .map(|name| gateway.metrics().unwrap()[&format!("tess_gateway_{name}")] as usize)
+    };
+    eventually("new workers", async || (workers.is_empty() || counts() == [workers.len(); 2]).then_some(()))
+        .await;
     assert!(is_trusted_by("old.pem"));
 
     issue("new.pem");

@@ -1,15 +1,17 @@
-//! Connection threads in processes of their own, for a gateway with more connections than one process may have open files.
+//! A connection thread in a process of its own, for a gateway with more connections than one process may have open files.
 //!
 //! A worker is this program again, and runs one [`ConnectionThread`]. Its standard input carries its [`Orders`] and then the batches,
-//! both ways, and its standard output carries its dials. The gateway and its workers end together, as threads would.
+//! both ways, and its standard output carries its dials. It ends when the gateway does.
 
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream as BlockingStream;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,71 +19,74 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tess_client::clock;
-use tess_server::Dials;
-use tess_server::process::{raise_open_files, reserve_files, start_tls, with_log};
+use tess_server::process::{raise_open_files, reserve_files, with_log};
+use tess_server::{CertificateBytes, Dials, PassedDials, ServerCertificate};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 use crate::Config;
-use crate::connection_thread::{Batch, ConnectionThread, Input, Output, Unhandled};
+use crate::connection_thread::{Batch, ConnectionThread, Tls, Unhandled};
 use crate::pacer::Pacer;
 use crate::sizes::Sizes;
 
+const EXIT_POLL: Duration = Duration::from_millis(10);
 /// A worker reads once in a burst, so this bounds its rate. The kernel lowers it to `net.core.wmem_max`.
 const SOCKET_BYTES: usize = 4 << 20;
 /// The buffers of a link keep this much between batches.
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// All that a worker needs to know. It reads no configuration of its own, which may have changed.
+/// What every worker of a gateway needs to know. It reads no file of its own, since that may have changed.
 #[derive(Serialize, Deserialize)]
-struct Orders {
-    index: usize,
+pub(crate) struct Orders {
     /// Of the pacers, since the machine started.
     epoch: Duration,
     sizes: Sizes,
     config: Config,
 }
 
-/// The gateway's end of a worker. Dropping it ends the process.
-pub(crate) struct Worker {
-    _process: Process,
-    batches: BlockingStream,
-    dials: OwnedFd,
+/// Dropping it ends the process.
+pub(crate) struct Process(Child);
+
+/// The gateway's ends of a worker's sockets.
+pub(crate) struct Sockets {
+    pub(crate) batches: BlockingStream,
+    pub(crate) dials: OwnedFd,
 }
 
-struct Process(Child);
+impl Orders {
+    pub(crate) fn new(config: &Config, sizes: Sizes, epoch: Instant) -> Self {
+        Self { epoch: since_boot() - epoch.elapsed(), sizes, config: config.clone() }
+    }
+}
 
-impl Worker {
+impl Process {
+    /// `file` only shows an operator whose worker it is.
     pub(crate) fn start(
         file: &Path,
-        config: &Config,
-        sizes: Sizes,
-        index: usize,
-        epoch: Instant,
-    ) -> Result<Self> {
+        orders: &Orders,
+        numbering: (u64, u64),
+        certificate: Option<&CertificateBytes>,
+    ) -> Result<(Self, Sockets)> {
         let ((mut batches, its_batches), (dials, its_dials)) =
-            (BlockingStream::pair()?, Dials::socket_pair()?);
-        let mut command = Command::new(std::env::current_exe()?);
+            (BlockingStream::pair()?, PassedDials::socket_pair()?);
+        // The program's file may have been replaced by another release.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(env::args_os().next().unwrap_or_default());
         command.args(["gateway", "--worker", "--config"]).arg(file);
-        let process = Process(command.stdin(OwnedFd::from(its_batches)).stdout(its_dials).spawn()?);
+        let process = Self(command.stdin(OwnedFd::from(its_batches)).stdout(its_dials).spawn()?);
         drop(command);
-        let orders = Orders { index, epoch: since_boot() - epoch.elapsed(), sizes, config: config.clone() };
-        batches.write_all(&borsh::to_vec(&toml::to_string(&orders)?)?)?;
-        Ok(Self { _process: process, batches, dials })
+        batches.write_all(&borsh::to_vec(&(toml::to_string(orders)?, numbering, certificate))?)?;
+        Ok((process, Sockets { batches, dials }))
     }
 
-    /// Stands in for a [`ConnectionThread`], and returns only when the process has ended.
-    pub(crate) async fn run(
-        self,
-        dials: Dials,
-        inputs: mpsc::UnboundedSender<Batch<Input>>,
-        outputs: mpsc::UnboundedReceiver<Batch<Output>>,
-    ) -> io::Result<()> {
-        tokio::select! {
-            ended = exchange(self.batches, outputs, inputs) => ended,
-            ended = dials.pass_on(self.dials) => ended,
+    /// Kills it without holding up the thread, since closing thousands of sockets takes a while.
+    pub(crate) async fn end(mut self) {
+        _ = self.0.kill();
+        while let Ok(None) = self.0.try_wait() {
+            sleep(EXIT_POLL).await;
         }
     }
 }
@@ -96,8 +101,10 @@ impl Drop for Process {
 /// The whole life of a worker's process.
 pub(crate) fn run() -> Result<()> {
     let mut batches = BlockingStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let orders = String::deserialize_reader(&mut batches).context("only a gateway can start its workers")?;
-    let Orders { index, epoch, sizes, config } = toml::from_str(&orders)?;
+    let (orders, numbering, certificate): (String, _, Option<CertificateBytes>) =
+        BorshDeserialize::deserialize_reader(&mut batches).context("only a gateway can start its workers")?;
+    let Orders { epoch, sizes, config } = toml::from_str(&orders)?;
+    _ = fs::write("/proc/self/comm", "tess-worker");
     raise_open_files();
     reserve_files(sizes.connections / sizes.threads);
     let epoch = Instant::now().checked_sub(since_boot() - epoch).unwrap_or_else(Instant::now);
@@ -105,18 +112,17 @@ pub(crate) fn run() -> Result<()> {
     let work = async {
         // A service manager signals every process, but it is for the gateway to say when its connections end.
         let _ignored = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()].map(signal);
-        let (dials, passing) =
-            Dials::passed(io::stdout().as_fd().try_clone_to_owned()?, (index, sizes.threads));
-        let ((inputs, to_gateway), (from_gateway, outputs)) =
+        let (dials, passing) = Dials::passed(io::stdout().as_fd().try_clone_to_owned()?, numbering);
+        let ((inputs, mut to_gateway), (from_gateway, outputs)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let tls = config.api_tls.as_ref().map(start_tls).transpose()?;
+        let tls = certificate.map(|bytes| Tls::new(ServerCertificate::new(bytes)?)).transpose()?;
         let (limits, proxies) = (sizes.of_a_thread(&config.listen), config.listen.all_proxies());
         tokio::task::spawn_local(
             ConnectionThread { limits, proxies, tls, dials, inputs, outputs }.run(pacer.clone()),
         );
         // Either ends only when the gateway has.
         tokio::select! {
-            _ = exchange(batches, to_gateway, from_gateway) => Ok(()),
+            _ = exchange(batches, &mut to_gateway, &from_gateway) => Ok(()),
             _ = passing => Ok(()),
         }
     };
@@ -124,10 +130,10 @@ pub(crate) fn run() -> Result<()> {
 }
 
 /// Carries batches both ways, until the other process has gone.
-async fn exchange(
+pub(crate) async fn exchange(
     socket: BlockingStream,
-    outgoing: mpsc::UnboundedReceiver<Batch<impl BorshSerialize>>,
-    incoming: mpsc::UnboundedSender<Batch<impl BorshDeserialize>>,
+    outgoing: &mut mpsc::UnboundedReceiver<Batch<impl BorshSerialize>>,
+    incoming: &mpsc::UnboundedSender<Batch<impl BorshDeserialize>>,
 ) -> io::Result<()> {
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BYTES)?;
     socket.set_nonblocking(true)?;
@@ -141,7 +147,7 @@ async fn exchange(
 
 /// Each batch is its length, when it was made, the bytes that it counts for, and its messages. It counts until it has been written.
 async fn send(
-    mut batches: mpsc::UnboundedReceiver<Batch<impl BorshSerialize>>,
+    batches: &mut mpsc::UnboundedReceiver<Batch<impl BorshSerialize>>,
     mut socket: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut frame = Vec::new();
@@ -159,7 +165,7 @@ async fn send(
 
 async fn receive<T: BorshDeserialize>(
     mut socket: impl AsyncRead + Unpin,
-    batches: mpsc::UnboundedSender<Batch<T>>,
+    batches: &mpsc::UnboundedSender<Batch<T>>,
 ) -> io::Result<()> {
     let (mut frame, unhandled) = (Vec::new(), Unhandled::default());
     loop {
@@ -186,14 +192,14 @@ mod tests {
     /// Otherwise a worker that was paused would hand out states as current.
     #[tokio::test]
     async fn a_batch_keeps_its_age_on_the_way_to_another_process() {
-        let ((sender, outgoing), (incoming, mut receiver)) =
+        let ((sender, mut outgoing), (incoming, mut receiver)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (made_at, mut wire) = (clock::now() - Duration::from_secs(3), Vec::new());
         sender.send(Batch::new(made_at, vec![7u32, 8], 100, &Unhandled::default())).unwrap();
         drop(sender);
 
-        send(outgoing, &mut wire).await.unwrap();
-        receive::<u32>(&wire[..], incoming).await.unwrap_err();
+        send(&mut outgoing, &mut wire).await.unwrap();
+        receive::<u32>(&wire[..], &incoming).await.unwrap_err();
 
         let batch = receiver.recv().await.unwrap();
         assert_eq!((&batch.messages[..], batch.bytes), (&[7, 8][..], 100));
