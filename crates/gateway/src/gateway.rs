@@ -14,7 +14,7 @@ use tess_protocol::api::{Query, Read, ReadAt, Rejection, Request, Response, Subs
 use tess_protocol::begin::BEGIN;
 use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{CellId, Height, SignedCall, SubnetId, TenantId};
-use tess_server::SessionId;
+use tess_server::{Acceptor, SessionId};
 use tokio::sync::mpsc;
 use tokio::time::sleep_until;
 
@@ -199,13 +199,14 @@ impl Gateway {
         !state.is_stopping && state.subnets_up().any(|is_up| is_up)
     }
 
-    pub(crate) async fn metrics(&self, unaccepting: Duration) -> tess_server::Reply {
-        let of_threads = self.ask_threads().await;
+    pub(crate) async fn metrics(&self, acceptor: &Acceptor) -> tess_server::Reply {
+        let mut of_threads = self.ask_threads().await;
+        *of_threads.entry("abandoned_dials_total".into()).or_default() += acceptor.abandoned();
         let state = self.state.borrow();
         let (counters, (feeds, subscribers)) = (&state.clients.counters, state.subscriptions.counts());
         let plain = [
             ("ready", u64::from(self.is_ready())),
-            ("not_accepting_microseconds_total", unaccepting.as_micros() as u64),
+            ("not_accepting_microseconds_total", acceptor.closed_time().as_micros() as u64),
             ("requests_under_way", state.budget.used() as u64),
             ("overloaded_total", counters.overloaded),
             ("calls_total", counters.calls),

@@ -151,7 +151,7 @@ impl Process<'_> {
             }
         };
         tokio::select! {
-            () = acceptor.accept(listener, self.sizes.proxy_headers) => {}
+            () = acceptor.accept(listener, self.sizes.proxy_headers, tls.is_some()) => {}
             Some(error) = workers.join_next() => return Err(error?),
             ended = follow_orders(&*interceptor), if is_supervised => return ended,
             () = terminated => {}
@@ -180,7 +180,7 @@ impl Admin {
         let text = |status, text: &'static str| reply(status, "text/plain", text);
         self.is_checked.set(self.is_checked.get() || path == "/readyz");
         match path {
-            "/metrics" => self.gateway.metrics(self.acceptor.closed_time()).await,
+            "/metrics" => self.gateway.metrics(&self.acceptor).await,
             "/livez" => {
                 self.gateway.ask_threads().await;
                 text(StatusCode::OK, "alive\n")

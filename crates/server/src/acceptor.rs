@@ -35,7 +35,7 @@ use tess_net::{BACKLOG_MAX, Listener};
 use tokio::sync::mpsc;
 use tokio::{task, time};
 
-use crate::{Limits, Prefix, Proxies, proxy};
+use crate::{Limits, Prefix, Proxies, handshake, proxy};
 
 /// A thread has enough to do while this many addresses wait for a handshake. That is about 20 ms of work.
 const WAITING_ADDRESSES_MAX: usize = 64;
@@ -80,6 +80,7 @@ pub struct Acceptor {
     /// How many dials have found every thread full.
     overflows: AtomicUsize,
     closed_micros: AtomicU64,
+    abandoned: AtomicU64,
 }
 
 struct Thread {
@@ -161,12 +162,13 @@ impl Acceptor {
             places: limits.connections_max,
             overflows: AtomicUsize::new(0),
             closed_micros: AtomicU64::new(0),
+            abandoned: AtomicU64::new(0),
         };
         (Arc::new(acceptor), ends)
     }
 
     /// It never returns. Dropping it closes the port. So many connections of proxies may wait for their headers, and then the oldest go.
-    pub async fn accept(self: Arc<Self>, mut listener: Listener, headers_max: usize) {
+    pub async fn accept(self: Arc<Self>, mut listener: Listener, headers_max: usize, has_tls: bool) {
         let (mut headers, bad_headers) =
             (VecDeque::<task::JoinHandle<()>>::new(), Rc::<Cell<u64>>::default());
         crate::transport::prepare(&listener);
@@ -181,7 +183,10 @@ impl Acceptor {
             }
             let (socket, address) = next_dial(&mut listener).await;
             backlog.count(Instant::now()).into_iter().for_each(|dials| listener.set_backlog(dials));
-            if Prefix::any_contains(&self.proxies.tcp, address.ip()) {
+            // A dial that met a full backlog is repeated by its kernel for half a minute, even once its client has closed it.
+            if self.queues_handshakes && handshake::has_left(&socket, !has_tls) {
+                self.abandoned.fetch_add(1, Ordering::Relaxed);
+            } else if Prefix::any_contains(&self.proxies.tcp, address.ip()) {
                 if headers.len() >= headers_max {
                     headers.retain(|task| !task.is_finished());
                     headers
@@ -208,6 +213,11 @@ impl Acceptor {
     /// For how long in all dials have been left to the kernel.
     pub fn closed_time(&self) -> Duration {
         Duration::from_micros(self.closed_micros.load(Ordering::Relaxed))
+    }
+
+    /// How many dials reached no thread, because their clients had closed them.
+    pub fn abandoned(&self) -> u64 {
+        self.abandoned.load(Ordering::Relaxed)
     }
 
     /// Waits while too many are on their way to its thread. It drops the dial if that thread is absent meanwhile, since all others wait too.
@@ -458,6 +468,23 @@ mod tests {
         .unwrap();
     }
 
+    /// Otherwise what a rush has left behind keeps its last buyers out. The thread takes no dial.
+    #[tokio::test(flavor = "local")]
+    async fn dials_that_their_clients_have_closed_do_not_stop_the_accepting() {
+        let (acceptor, mut dials) = Acceptor::new((1, 1), &limits(1000), Proxies::default());
+        let listener = Listener::bind("127.0.0.1:0").await.unwrap();
+        let port = listener.addresses()[0];
+        for host in 0..100 {
+            dial(port, [127, 5, 0, host], b"hello").await;
+        }
+        let _buyer = dial(port, [127, 6, 0, 1], b"hello").await;
+
+        task::spawn_local(acceptor.clone().accept(listener, 0, true));
+
+        let first = dials[0].receiver.recv().await.unwrap();
+        assert_eq!((first.address.ip(), acceptor.abandoned()), ([127, 6, 0, 1].into(), 100));
+    }
+
     /// Rule `clients.admission`. The thread is paused, and so begins no handshake.
     #[tokio::test(flavor = "local")]
     async fn only_many_addresses_that_have_spoken_stop_the_accepting_and_all_are_served_later() {
@@ -467,7 +494,7 @@ mod tests {
         let (port, mut clients) = (listener.addresses()[0], Vec::new());
         table.scheduler.set_paused(true);
         task::spawn_local(Rc::clone(&table).receive(dials.remove(0), |_, _| std::future::pending()));
-        task::spawn_local(acceptor.clone().accept(listener, 0));
+        task::spawn_local(acceptor.clone().accept(listener, 0, true));
 
         for host in 0..100 {
             clients.extend([
