@@ -1464,3 +1464,10 @@ A model that wrote none of these changes read them. The third is a fault test, a
 | `a_proof_that_is_known_to_be_stale_does_not_show…` | Its liar also keeps the row of a suspected restore | The client now asks for that, so the liar had no stale proof to give |
 | `leaves_keep_their_bytes…` | Four laps, for three | It is new, and failed. One of its four cases frees its last slab in the fourth |
 | `the_lowest_blocks_are_taken…` | It grows before it runs out | It is new, and never reached the size that it asserts |
+
+## Workers that are replaced
+
+| Test | Change | Why |
+|---|---|---|
+| `a_gateway_and_its_workers_end_together…`, now `workers_end_with_their_gateway…` | Its case "a worker is killed" is gone. `a_worker_that_dies_or_stops_is_replaced…` takes its place, and also stops one | The gateway no longer exits then ([bug 3540](bugs/bug-3540-one-worker-took-its-gateway-with-it.md)). The other two cases are unchanged |
+| The tests of a certificate's reload and of ordinary HTTP/2 connections | Each has a twin with workers. The originals assert what they did | Bugs 3542 and 3543 |

@@ -28,6 +28,10 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "Gateway {{ $labels.instance }} is turning clients away" }
+      - alert: GatewayLostAWorker
+        expr: increase(tess_gateway_lost_workers_total[5m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Gateway {{ $labels.instance }} has replaced a worker process. Its log says why" }
       - alert: GatewayShortOfFeeds
         expr: increase(tess_gateway_feeds_refused_total[1m]) > 0
         labels: { severity: page }

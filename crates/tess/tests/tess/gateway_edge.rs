@@ -161,7 +161,7 @@ async fn a_worker_that_dies_or_stops_is_replaced_and_only_its_own_clients_are_lo
     let front = Front::start_as(&limited_launcher(&dir), &net, |it| {
         (it.threads, it.limits.connections) = (NonZeroU16::new(3), Some(600))
     });
-    let watcher = async |()| {
+    let watcher = async |_| {
         let mut socket = Socket::from_host(9, front.upgrade(), &front.address).await;
         socket.send(&[watch(7)]).await;
         assert!(matches!(socket.receive(1).await[..], [Response::Update(7, Ok(_)), ..]));
@@ -171,7 +171,7 @@ async fn a_worker_that_dies_or_stops_is_replaced_and_only_its_own_clients_are_lo
 
     for (lost, fault) in [(1, Signal::KILL), (2, Signal::STOP)] {
         while sockets.len() < 600 {
-            sockets.extend(join_all([(); 100].map(watcher)).await);
+            sockets.extend(join_all((0..100).map(watcher)).await);
         }
         let (victim, handshakes) = (front.process.worker_pids()[0], front.metric("handshakes_total"));
 
@@ -190,7 +190,7 @@ async fn a_worker_that_dies_or_stops_is_replaced_and_only_its_own_clients_are_lo
         assert_eq!(sockets.len(), 400);
     }
     // The places of both replacements are free, or the others would have to refuse these.
-    sockets.extend(join_all([(); 200].map(watcher)).await);
+    sockets.extend(join_all((0..200).map(watcher)).await);
 }
 
 async fn if_it_reads(net: &Net, mut socket: Socket) -> Option<Socket> {
