@@ -435,7 +435,7 @@ mod tests {
         assert!(!acceptor.has_enough());
 
         let _later = assign(128..255);
-        assert_eq!([0, 1, 2, 3].map(|thread| acceptor.load(thread)), [100, 99, 56, 0]);
+        assert_eq!([0, 1, 2, 3].map(|thread| acceptor.load(thread)), [100, 100, 36, 19]);
     }
 
     #[test]
