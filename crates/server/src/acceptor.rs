@@ -3,7 +3,8 @@
 //! **`clients.threads`.** A gateway gives each of its threads, or workers, an equal part of its places and of
 //! its buffers. All connections of an address are on one thread. So the limits that each thread keeps by
 //! address are those of the whole process, and need no lock. An address gets a second thread only when its
-//! first is full.
+//! first is full. A thread also counts as full while its worker is silent, or while it holds over half of its
+//! buffers and another has room.
 //!
 //! Reserved addresses and HTTP proxies are spread over all threads. The clients of an HTTP proxy stay where
 //! its connections are, so one of them can have a share of each thread's time, places and buffers. A header
@@ -13,7 +14,7 @@
 //! waiting crowd makes ever more of them. So a gateway accepts no dial while each thread that takes newcomers
 //! has 64 addresses that wait for a handshake. Only one worker for each core takes newcomers at a time. The
 //! kernel's backlog then shrinks to what was accepted in the last 0.4 s, and the kernel drops what that
-//! cannot hold.
+//! cannot hold. A dial that its client has already closed reaches no thread.
 //!
 //! That backlog knows no fairness, so no one stranger may be able to cause this. Silent sockets therefore do
 //! not count, and an address counts once. However many dials one address makes, they are taken out of the
