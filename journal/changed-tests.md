@@ -1472,3 +1472,11 @@ A model that wrote none of these changes read them. The third is a fault test, a
 | `a_gateway_and_its_workers_end_together…`, now `workers_end_with_their_gateway…` | Its case "a worker is killed" is gone. `a_worker_that_dies_or_stops_is_replaced…` takes its place, and also stops one | The gateway no longer exits then ([bug 3540](bugs/bug-3540-one-worker-took-its-gateway-with-it.md)). The other two cases are unchanged |
 | The tests of a certificate's reload and of ordinary HTTP/2 connections | Each has a twin with workers. The originals assert what they did | Bugs 3542 and 3543 |
 | `only_as_many_threads_as_there_are_cores_take_newcomers…` | The last loads are 100, 100, 36 and 19, for 100, 99, 56 and 0 | A crowd is now spread over both threads that take newcomers, where it was packed onto the first |
+## The crowd's players
+
+| Test | Change | Why |
+|---|---|---|
+| `drill crowd` | Eight processes play the pages, and not four. Pages, turns, faults, times and limits are the same | It missed with 10,113 ms on a host that withheld CPU, and that figure was the players' own queue. After the draw a player's thread is [over 90% busy, and a server's 30%](waiting-room.md#the-draws-margin). Eight send the same requests more punctually, on twice the connections, which is harder for the servers and the gateways |
+| "two million resting pages…" | 7 s for 8 | It is stricter, with the product |
+| "a burst of look-ups…" | 24 reads at once for 8 | It follows the product |
+| `exchanges.json` | Recorded again | A new client now pings before it hedges ([bug 125](bugs/bug-125-more-connections-and-dials.md#every-length-of-cut)) |

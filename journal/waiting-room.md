@@ -92,17 +92,75 @@ and all that are more than 256 behind it are `NonceEarly`. The pool then sends e
 | One call for a join | Details would be sealed before the buyer has a number, and so under a key that `forget` cannot find if the join is refused. Not built |
 | **A list of joins in each call** | It halves the bytes, leaves about 100 calls in flight, and spares the bridge and the servers most requests. A server sends a call at once when it is idle, and otherwise every 25 ms |
 
-### What stands in the way of 5,000
+### What stood in the way of 5,000
 
-**That aim is missed:** the whole drill gave 3,589. No process is short of CPU, and more servers make it worse, so it is still the gaps in one key's nonces.
+The whole drill gave 3,589. No process was short of CPU, and more servers made it worse, so it was still the gaps in one key's nonces.
 
 | 60,000 joins, on a shared machine | Four servers | Six |
 |---|---|---|
 | a second, and calls turned away for each that was answered | 3,995; 0.19 | 3,006; 0.89 |
 | with batches spaced 20 ms apart (434a64ed) | 3,865; 0.13 | 3,018; 0.95 |
 
-So bursts of `enrol_all` are not the trigger, as we had guessed, and the spacing was not kept. The joins take about 13 million gas a block, against a share of 46 million. **Why a block first says `Overloaded` is not known.** Log the share and the estimate in `FairPass::decide`
-when it does: a maker may have asked for less gas, or several rounds' batches may have met in one block. After that, a window for each key in the pool would keep one refusal from costing half a second.
+So bursts of `enrol_all` are not the trigger, as we had guessed, and the spacing was not kept.
+
+We then logged every refusal in `FairPass::decide`, and every copy that the bridge's pool sent. **The mean of 13 million gas a block had misled us.** Between stalls, joins ran at about 5,300 a second and took 66,000 gas each, which is 35 million in 100 ms.
+About one block in three has two rounds' calls of that node, so a burst soon passed its share of 46 million. The calls behind the refused one were then early, of which a block takes 11.5 million gas and 128 KiB.
+Each recovery took 300 to 500 ms, and ended in a burst that was often refused again.
+
+| Option | Why, or why not |
+|---|---|
+| A window for each key in the pool | A window does not pace. 5,000 joins a second need 1,700 items in flight, which at the old cost is 56 million gas if they meet in one block. Not built |
+| A second key for the office | The four busiest nodes pool their shares, so two nodes get what one did. Not built |
+| A larger share, or more room for early calls | It changes the protocol. Not built |
+| **Less gas for each join** | Each item of a batch had read the terms three times, and looked again for the cancellation, old fingerprints, the reserve and the count of buyers. A batch now does that once, and an account that has not changed is not written |
+
+| On a shared machine, one run each | Before | After |
+|---|---|---|
+| gas for a join | about 66,000 | 41,800 |
+| 40,000 joins, with the tests' profile: a second; times that a block reached the share | 4,033; 6 | 4,300; 0 |
+| 60,000 joins through four servers, with the quick profile | 3,995 | **5,194** |
+| the same through six | 3,006 | **5,731** |
+
+### What stands in the way of more
+
+The drill has 3,072 joins in flight, and each takes about 550 ms: two calls, two batches' waits and a synced key. The bridge uses two cores, and each server one. The share allows about 11,000 a second if no block ever has more than two rounds.
+The fullest block of the second row had 44.6 million gas, so a longer hiccup still brings a refusal, and the pool still recovers as slowly. A tenant that stores over its share of memory pays 20,000 gas for each cold row, which would multiply a join's gas.
+Two million buyers are at about that size by default, so the guide asks for more memory. We have not measured it.
+
+## Passes
+
+They had fallen from 2,392 a second to 1,270 when look-ups began to share eight reads of seven keys. A read takes 44 ms, and 56 in 44 ms is 1,273. With 24 reads one server gives 2,719 to 2,829, in three runs with the tests' profile.
+A gateway lets one address have 32, and a read has at most eight ranges, so the next step is another server.
+
+## The draw's margin
+
+On a host that withheld CPU, the drill's p99 was 10,113 ms and its median 5,657. Both fit a steady 11,600 pages a second from 1.5 s on, so it was a queue, and not the pages' spread. We ran one player with its quarter of the pages and turns, against one server.
+From the second to the tenth second the player's thread was 84 to 97% busy, and the server's 15 to 35%. The p99 was 8.5 s, with a spread that ends at 4 s. A player also runs the real code of 275 buyers in those seconds.
+
+So the drill [has eight players now](changed-tests.md#the-crowds-players). Real pages gain a second too: they ask within 6.5 s of the draw, and not 7.5. That raises the peak of two million from 330,000 requests a second to 400,000.
+
+## A new buyer's first read
+
+`storms` had once missed in `calm`, with `tickets` of 252.6 ms. We could not repeat that: three runs of version 17 gave 170, 170 and 171 ms, one of them beside the three scenarios that share its time. The record of the miss is gone. A later run on that host
+was void for withheld CPU, which is our guess for this one too. It takes a stall of about 100 ms to move the p99 that far.
+
+| A first read of `tickets`, median | ms |
+|---|---|
+| TCP, TLS, and the WebSocket with the read in its URL | 90 |
+| from the gateway to a replica and back | 30 |
+| waits for bursts: three at the gateway, and two at its upstream one | 18 |
+| the driver's timers, the handshake's CPU and the check of the proof | 15 |
+
+The third row is the difference between the first and the last line below. The p99 is set by reads that are made while another request's dial is under way, and so pay a fifth round trip.
+
+| Time between bursts, at the gateway and upstream | Median | p99 | Gateways' CPU, s |
+|---|---|---|---|
+| **8 and 5 ms** | 153 | 171 | 17.7 |
+| 8 and 1 | 151 | 167 | 17.7, and 7% more at the replicas |
+| 4 and 5 | 146 | 161 | 19.8 |
+| none | 135 | 149 | 25.6 |
+
+**We took nothing off.** All that is left to take is 18 ms, for 45% more CPU at gateways that already miss their aim for CPU. An operator who has the cores can set `linger_ms`.
 
 ## Orders
 

@@ -11,7 +11,7 @@ use crate::{Drill, Figures};
 
 /// Turns come at a twentieth of the highest pace.
 const FULL: Plan =
-    Plan { pages: 100_000, players: 4, servers: 4, buyers_per_minute: 3_000, waiting_s: 20, selling_s: 30 };
+    Plan { pages: 100_000, players: 8, servers: 4, buyers_per_minute: 3_000, waiting_s: 20, selling_s: 30 };
 /// Its pages are just enough to be a crowd.
 const SHORT: Plan =
     Plan { pages: 1_000, players: 1, servers: 3, buyers_per_minute: 120, waiting_s: 2, selling_s: 20 };
