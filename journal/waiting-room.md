@@ -103,21 +103,21 @@ The whole drill gave 3,589. No process was short of CPU, and more servers made i
 
 So bursts of `enrol_all` are not the trigger, as we had guessed, and the spacing was not kept.
 
-We then logged every refusal in `FairPass::decide`, and every copy that the bridge's pool sent. **The mean of 13 million gas a block had misled us.** Between stalls, joins ran at about 5,300 a second and took 66,000 gas each, which is 35 million in 100 ms.
+We then logged every refusal in `FairPass::decide`, and every copy that the bridge's pool sent. **The mean of 13 million gas a block had misled us.** Between stalls, joins ran at about 5,300 a second and took about 70,000 gas each, which is 37 million in 100 ms.
 About one block in three has two rounds' calls of that node, so a burst soon passed its share of 46 million. The calls behind the refused one were then early, of which a block takes 11.5 million gas and 128 KiB.
 Each recovery took 300 to 500 ms, and ended in a burst that was often refused again.
 
 | Option | Why, or why not |
 |---|---|
-| A window for each key in the pool | A window does not pace. 5,000 joins a second need 1,700 items in flight, which at the old cost is 56 million gas if they meet in one block. Not built |
+| A window for each key in the pool | A window does not pace. 5,000 joins a second need 1,700 items in flight, which at the old cost is 60 million gas if they meet in one block. Not built |
 | A second key for the office | The four busiest nodes pool their shares, so two nodes get what one did. Not built |
 | A larger share, or more room for early calls | It changes the protocol. Not built |
-| **Less gas for each join** | Each item of a batch had read the terms three times, and looked again for the cancellation, old fingerprints, the reserve and the count of buyers. A batch now does that once, and an account that has not changed is not written |
+| **Less gas for each join** | Each join had read the terms three times, and looked again for the cancellation, old fingerprints, the reserve and the count of buyers. A batch now does that once, and an account that has not changed is not written |
 
 | On a shared machine, one run each | Before | After |
 |---|---|---|
-| gas for a join | about 66,000 | 41,800 |
-| 40,000 joins, with the tests' profile: a second; times that a block reached the share | 4,033; 6 | 4,300; 0 |
+| gas for a join | about 70,000, from the estimates of full batches | 41,800 |
+| 40,000 joins, with the tests' profile: a second; blocks that refused a call for the share | 4,033; 5 | 4,300; 0 |
 | 60,000 joins through four servers, with the quick profile | 3,995 | **5,194** |
 | the same through six | 3,006 | **5,731** |
 
