@@ -15,7 +15,7 @@ starts its threads as *workers*. It still accepts every dial, chooses the thread
 | Make the two tiers cheaper: one socket for all subnets, and one check of signatures | By the measured costs of a read and a call, two passes through a gateway come to 4.8 yardsticks an event at best. Each request also waits for four more bursts |
 | Let `trusted` mean a plain relay to the upstream gateway | It would lose the fail-over between the two, which operators were promised |
 | Workers accept from one shared listener | The kernel would spread one address over all of them, and the first to wake takes a whole burst of dials |
-| Start a worker again if it dies | Its sessions would need ending one by one. Threads share their fate, and a gateway may be killed at any time, so the gateway exits |
+| Start a worker again if it dies | Its sessions would need ending one by one. Threads share their fate, and a gateway may be killed at any time, so the gateway exited. That was [later reversed](bugs/bug-3540-one-worker-took-its-gateway-with-it.md) |
 | Workers by default, whenever the limit is under 20,000 a core | Every test and `tess up` on a large machine would start a process for each core |
 
 These were reasoned about, and not built. `[upstream]` works as before.
@@ -123,10 +123,51 @@ and so did two or three of the four nodes' hosts. We ran a profiler on the worst
 
 The run with slow gateways never began. Its machines joined the first driver's port while that was still gathering the first sale's records, and were dropped. Each plan of a series needs a `--port` of its own.
 
+### The third eighth: what the first seconds wait for
+
+The second eighth's counters had the first clue. One gateway's handshakes had waited 92 s in all by its third second, and 0.3 s more in the other 57, while its workers used 2 of 8 cores. New addresses were packed onto one worker
+until 64 waited there, so the gateway made its own queue. A thread is now passed over once 4 wait.
+
+Five sales then ran in a row on the same 13 machines, with a timer around each step of a buyer. The calm ones lasted 15 s. Each row is one run. So short a sale is mostly first events, and its gateways took 7.5 to 8.8 yardsticks an event.
+
+| | Handshakes' waits, in all | TLS p99 in the first 2 s | look | hold | Cores withheld from the four nodes' hosts, in the third second |
+|---|---|---|---|---|---|
+| spread, on fresh machines | 7.6 s | 50 to 97 | 298 | 1,075 | 4.8, 5.2, 0.2, 0.1 |
+| packed, as before | 168 s | 58 to 69 | 259 | 572 | 4.7, 1.1, 0.4, 0.3 |
+| spread, with the nodes' timeline on | 4.5 s | 49 to 67 | 251 | 649 | 5.1, 1.7, 0.3, 0.3 |
+| spread, and `linger_ms = 4` | 4.0 s | 43 to 48 | **212** | 546 | 3.7, 0, 1.4, 1.0 |
+| spread, 30 s, `chaos` and a slow gateway (500 and 1,000) | 240 s, of which 235 at the slow one | 110 to 267 | 407 | **1,015** | 4.2, 0.2, 0.5, 0.4 |
+
+All were answered, and every record passed. The TLS column is one driver's, in steps of 0.2 s.
+
+- **The queue is gone, but that was worth only some 15 ms of the p99 here.** The earlier first second, with looks of 712, did not come back even without the fix. No run shows a gain in the worst window from it.
+- **The rest follows the CPU that the machines' hosts withheld.** One of the four nodes' hosts lost half its cores in every run, and it has up to a third of the subnet. When a second did too, *warm* calls took 500 to 650 ms, while connecting took its usual 115.
+  Of the slowest holds' extra 315 ms, the timeline puts 173 before their block, 120 in its arrival and the votes to finalize, and 12 in the reply.
+- **It is not the first touch of memory,** since that host lost as much in the fifth run as in the first.
+- A cold hold is a warm one and 112 ms: 33 for TCP, 40 for TLS and 39 for the WebSocket. So the first row needs warm calls with a p99 under about 385. Seconds with little steal had 300 to 350.
+- `linger_ms = 4` saves about 9 ms of a cold event, and took 6.2 cores for 5.1 to 6.0. We kept 8, since the line's CPU is missed too.
+
+The 12 s at the start of one busy gateway were not reproduced, and still have no cause.
+
+## Rush again
+
+| | Machine | Best rate | Worst 5 s (90%) | Connected buyers' p99, of their limit | All served (110 s) |
+|---|---|---|---|---|---|
+| version 17 | quiet | 3,803 | **84%** | 27% | 107 s, and [P7 broken](bugs/bug-3544-requests-wait-behind-a-crowd-that-leaves.md) |
+| spread | shared, and profiled | 4,686 | **74%** | 26% | 108 s |
+| spread, and closed dials dropped at `accept` | shared | 4,765 | **78%** | 29% | 105 s |
+
+The shared machine cannot judge 90%. In the last run, both the ramp and the rush answered about 4,100 events a second when full, with single seconds from 3,400 to 6,300. The best 5 s of such a series are 15% above its mean, and the worst 10% below.
+So there is no collapse, and no gain that we can show from dropping closed dials either. They were about a fifth of what was accepted in the first run's first 20 s.
+The profiles of the ramp's top and of the rush have the same shares: 35% kernel, and no function of ours over 1%.
+
+`gateway-costs` of version 17 on the quiet machine gave 7.4 yardsticks for a connection, **1.27 for a read and 3.54 for a call.** We changed nothing for those two. "What stands in the way" still holds.
+
 ## Next
 
-1. The whole launch, calm and with slow gateways, on 26 hosts, 32 gateway hosts and 32 drivers. An eighth with slow gateways has not run on separate machines either. On one quiet machine, `--scale 0.08 --subnets 1 --faults chaos --slow-gateways` with four gateways on 12 cores had looks of 453, holds of 700 and tickets of **507** (500). That was before the table of files and the seeding.
-2. `rush --scenario workers` and `gateway-costs` on a quiet machine. The table of files and the seeding have been measured by themselves, but their gain in a sale's first window has not.
-3. A cold hold is a warm one and 135 ms, so the first row needs warm holds with a p99 under about 360. `linger_ms = 4` would give back about 10 ms.
-4. In a full worker, let an address that has been quiet skip the fair queue, as `fq_codel` does for a sparse flow.
-5. The node has no `http_proxies`, and no admission before `accept`.
+1. The whole launch, calm and with `chaos` and slow gateways, on 26 hosts, 32 gateway hosts and 32 drivers. A host then has only one replica of a subnet, so one that is short of CPU should matter less. Does the line hold there?
+2. [Bug 3544](bugs/bug-3544-requests-wait-behind-a-crowd-that-leaves.md), and then `rush` and `hostile` on a quiet machine.
+3. Let a first *call* travel with the WebSocket's upgrade, as a first read does. That is 39 ms of every cold hold, and the largest step that is left at the edge. It changes the API and both clients.
+4. A buyer who has waited long sends four reads for two looks: a ping, and its early read again.
+5. In a full worker, let an address that has been quiet skip the fair queue, as `fq_codel` does for a sparse flow.
+6. The node has no `http_proxies`, and no admission before `accept`.

@@ -1,0 +1,20 @@
+# Bug 3544: requests wait behind a crowd that leaves (open)
+
+**How it showed.** On a quiet machine, `rush --scenario workers` broke P7: "subnet 0 answered no waiting call during 96.9..107.4 s". Its ramp left 6 events unanswered. Three runs on a shared machine passed the checker, but in each
+the last dozen or so buyers were served 3 to 9 s after the rest.
+
+**Wrong guesses.**
+
+- *The clients' backoff.* A trace of the last buyers shows a dial every 3 to 3.5 s, as the policy says, and one connection each.
+- *Dials that outlive their clients.* These are real. A dial whose last ACK met a full backlog is repeated by its kernel for half a minute, even after it is closed. For 28 s after a small rush had been served, 1,200 a second still came.
+  The gateway now drops them as it accepts them, but the stragglers stayed.
+
+**Cause, as far as it is shown.** Once the trace has ended, each player exits as soon as its own buyers have their answers. So nearly all of 140,000 connections close within a second or two, while a few buyers still wait. In both runs with counters,
+`connections` was falling by thousands a second during exactly that wait. The traced buyers then waited up to 1.7 s for a ping's answer on an open connection, which takes 50 ms during the rush itself.
+
+A close is a turn in the fair queue like any other, and each comes from another address. So a new request waits for all the closes ahead of it, on a core that a dozen workers share. At 10,000 to 25,000 closes a second, that is
+6 to 14 s in all. We did not trace a wait of the whole 10 s, and have no record of the ramp's six.
+
+**It is the gateway's fault,** since a balancer that restarts would do the same. So the drill is unchanged. No answer is wrong or lost.
+
+**The fix that we would make.** When a connection must queue, ask the kernel whether its client has left, as `handshake::has_left` does, and queue it in a third `Stage` of weight 1. That changes the shares that `hostile` measures, so it needs that drill too.
