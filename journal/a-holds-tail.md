@@ -1,5 +1,7 @@
 # Where a hold's tail and a buy's go
 
+**Current.**
+
 **The problem.** At 2aa230a9, `onsale --subnets 4 --scale 0.25` gave holds of 223 to 237 ms and buys of 513 to 531, where 200 and 450 are needed. `--scale 0.6` collapsed.
 
 We joined each call's steps in the record with the nodes' debug logs, which give each block's vote, syncs, finality, execution and certificate. Figures are from a separate, quiet 32-core EPYC VM without AVX-512 IFMA,

@@ -1,5 +1,7 @@
 # A quicker install
 
+**Current.**
+
 **The problem.** `cargo install` built with link-time optimisation and line tables. The program had 229 to 330 MB, and every `.tess` keeps a copy of it. Even without that optimisation, one build took 57 minutes of CPU on a busy machine. The aim was a third of that, and 60 MB.
 
 Each row is one build of `tess` from nothing, or of its last crate, on a 32-core machine at a load average of about 100. The 57 minutes were measured on another day, so that comparison is rough.

@@ -1,5 +1,7 @@
 # What a round costs, wake-up by wake-up
 
+**Partly replaced:** the removal of previews is undone in [previews](previews.md).
+
 **The problem.** At 74b76720, `onsale --subnets 4 --scale 0.25` gave holds of 212 ms and buys of 460 on a quiet machine, where 200 and 450 are needed. About half of the replicas'
 CPU did not depend on the number of calls. The profile is flat: no function of the replica's thread has over 4% of it.
 

@@ -1,5 +1,7 @@
 # Accounts: one way to share what is short
 
+**Partly replaced:** the allowance for outcomes is now [a bound by gas and bytes](outcome-bytes.md), and the eight fetches for an address are now [32](waiting-room.md).
+
 The rules are under [Accounts](../docs/design/serving.md#accounts). The runs were on a 32-core EPYC (Zen 5) that was doing nothing else, unless
 it says otherwise, and each was made once. They used 13 nodes, 3,000 calls and 6,000 reads a second, and 100,000 buyers behind ten gateways.
 

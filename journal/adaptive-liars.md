@@ -1,5 +1,7 @@
 # Liars that adapt
 
+**Partly replaced:** the limit on what a block accepts of a tenant's calls is now [one fair pass](sharing-a-block.md).
+
 A review showed that four lying nodes could keep every call out of a subnet, with a few kilobytes a second of valid
 messages. Ten thousand seeds had passed. There were three reasons: the simulator's four liars each followed one script
 and acted alone, its messages and work cost nothing, and neither it nor the checker judged how long clients waited while

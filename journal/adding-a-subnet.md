@@ -1,5 +1,7 @@
 # Adding a subnet
 
+**Partly replaced:** how a new subnet gets its governors and tenants is now [owners across subnets](owners-across-subnets.md).
+
 ## The problem
 
 A network had the subnets of its founding for ever. The network's id is a hash of that file, so the file cannot grow. These options were reasoned about, and only the chosen ones were built.

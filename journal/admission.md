@@ -1,5 +1,7 @@
 # Admission: forgeries, passes and one controller
 
+**Partly replaced:** the controller is now [one window for load](one-window.md), sharing by connection is now [accounts](accounts.md), and the bit for a pass is [gone](bugs/bug-45-liar-skips-passes.md).
+
 All runs were on the 32-core Xeon VM while it was shared with builds and other runs, at load averages of 20 to 145. So they
 show what fails and what does not collapse, and little about speed. Each was made once. The rules are V1 to V5 in
 [docs/replica.md](../docs/design/admission.md).

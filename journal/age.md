@@ -1,5 +1,7 @@
 # A sale of 30 minutes
 
+**A record** of sales of 30 minutes, and of what grew in them, and not a decision.
+
 The line Age wants memory, restart time and bytes written for a call to be within 10% in minutes 10 and 30.
 
 ## Why the state grows

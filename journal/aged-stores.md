@@ -1,5 +1,7 @@
 # Testing on a store that has been in use
 
+**Current.**
+
 ## The problem
 
 A cold node served 7,500 calls a second for 90 s, and collapsed when its store began to reclaim space. The drill `cold-state` lasted 90 s. At 25 GB the same would take 25 minutes, and a store in use is always there.

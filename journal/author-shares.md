@@ -1,5 +1,7 @@
 # Authors' shares, and what else a peer may cost
 
+**Partly replaced:** how execution applies the shares is now [one fair pass](sharing-a-block.md).
+
 Four lying nodes, within their budgets, could still hurt every client in four ways. They took all of a block's places with batches of one
 call (`CRUMBS`, `CENSOR`). They filled the verifier's queue with blocks that could not win (`CLOG`). They made honest nodes send each other
 the same large batches again and again (`BULK`). And they filled execution with calls that had not been through admission (`FILL`).

@@ -1,5 +1,7 @@
 # The baseline
 
+**A record** of the first sale that ran from end to end, and not a decision.
+
 `3b8ebff` is the first commit at which the on-sale ran from end to end and passed its checker: `--scale 0.05` on 104 processes,
 nothing unanswered. Its parts had been measured one by one, but nothing had been tuned against the whole. Waits are the p99 of the
 worst 10 seconds, in ms.

@@ -1,5 +1,7 @@
 # Reading cold state in batches
 
+**Current.**
+
 ## The problem
 
 A cold node spent 200 µs of a call's 451 on dry runs and 56 on cold proofs, over half of it in the kernel. [Each had a pool of 32 threads](cold-reads.md), with one read at the disk for each thread.

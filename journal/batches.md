@@ -1,5 +1,7 @@
 # Batches: how calls reach every replica, and who checks them
 
+**Partly replaced:** when and by whom a batch is checked is now [naming batches](naming-batches.md).
+
 ## The problem
 
 Every call has to reach 13 replicas, and its signature costs 5 to 10 µs to check, even in a batch. The whole launch on one

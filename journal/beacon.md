@@ -1,5 +1,7 @@
 # One beacon for eight rounds
 
+**Partly replaced:** the resting of lanes is now [streams on credit](stream-credit.md).
+
 **The problem.** With 104 nodes on the Xeon at `--scale 0.4`, BLS arithmetic took 3.4 of the replicas' 23 cores, more than
 checking every call's signature. Half was the certificate, which clients need at every height. The other half only chose an
 order of makers.

@@ -1,5 +1,7 @@
 # A Gatehouse that runs an event
 
+**Partly replaced:** how waiting pages follow the event is now [the waiting room](waiting-room.md).
+
 **The problem.** A reviewer who played an organiser found no event, opening time, payment, gate, refund or report. `topup` created money, and [one visitor could take every seat](bugs/bug-197-one-visitor-takes-every-account.md).
 The options below were weighed by reasoning, unless they have figures. Only the chosen ones were built.
 

@@ -1,5 +1,7 @@
 # The bridge
 
+**Partly replaced:** an outbox's ids are now [named payments](named-payments.md), and its delivery is now [in attempts](outbox-attempts.md).
+
 A new user's auction house needed a server of its own for every payment, e-mail and login. JSON sent to a node got "the call is cut short", and from Python even a nonce could be had only by
 verifying a witness. HTTP from cells was ruled out, since thirteen nodes would hold the payment secret. So the tenant runs [one program](../docs/build/bridge.md), and the protocol does not change.
 

@@ -1,5 +1,7 @@
 # A client in the browser
 
+**Current.**
+
 A buyer's browser must trust no replica, on a phone, with a page that may be reloaded in the middle of a purchase.
 
 ## Written from the documents

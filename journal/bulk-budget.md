@@ -1,5 +1,7 @@
 # One budget for bulk traffic, and yielding the processors
 
+**Current.**
+
 **The problem.** A source sent each asker 6 MB a second, with no total. That was too little on a fast link: a wiped node of four got 12 MB a second. And it was
 too much on a thin one: with four wiped nodes and uplinks of 100 Mbit/s, snapshots starved the votes, and holds waited 25 s. Half of a slow download was copies,
 since one late piece made its source a suspect, and every request to a suspect also went to a second peer. Apart from all that, nodes that came back

@@ -1,5 +1,7 @@
 # Waiting for memory
 
+**Partly replaced:** the pool of spare buckets is now [slabs](memory-by-size.md).
+
 ## The problem
 
 In the first profile of the on-sale (two subnets at the launch rate, on the 32-core Xeon) the state's thread was 52% of a

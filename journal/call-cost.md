@@ -1,5 +1,7 @@
 # A cheaper call, and a pool for busy machines
 
+**Partly replaced:** the pool of spare buckets is now [slabs](memory-by-size.md).
+
 ## The problem
 
 A call took 10 to 12 µs on one thread, where the aim is 8, and 2.9 to 3.5 on eight, where it is 2.5. [Earlier tries](cheaper-calls.md) were lost in the noise of a shared machine, on which one build's runs differ by a third.

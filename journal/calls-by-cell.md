@@ -1,5 +1,7 @@
 # Calls in the order of their cells
 
+**Current.**
+
 **The problem.** With [a cheap price for the disk](price-of-the-disk.md), a profile of the execution benchmark at 40,000 cells gave the trie 44% of the thread, and descents and prefetching alone 23%. Calls came in the order of their batches,
 which is random among cells. So each descent began near the root, and each block's copied paths were cold again by the time that a neighbour used them.
 

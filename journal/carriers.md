@@ -1,5 +1,7 @@
 # Carriers
 
+**Current.**
+
 **The problem.** Past 26 subnets, makers [took turns at the streams](many-subnets.md), which cost a buy over 125 ms. Without turns, a block among 76 subnets would carry about 145 KB of slices from its maker to 12 peers,
 and every node would check 675 signatures before it voted.
 

@@ -1,5 +1,7 @@
 # Coming back, and staying within memory
 
+**Partly replaced:** the heavy clients' allowance is now [one window for load](one-window.md).
+
 Checkpoints, snapshots and eviction were built against models and the simulator. This is what happened when they first
 ran on real processes under load. The figures of every run are in [docs/drills.md](../testing/drills/README.md).
 

@@ -1,6 +1,6 @@
 # A payment's key comes from its cause
 
-**[Named payments](named-payments.md) have replaced this design,** whose code is in commit 27322396.
+**Replaced by** [named payments](named-payments.md). Its code is in commit 27322396.
 
 **The problem.** A restore from a backup makes calls and timers run again after their money has moved. An outbox's id had the time in it, so the second run got a new idempotency key ([bug 2005](bugs/bug-2005-a-restore-charged-one-tap-twice.md)).
 The opposite harm is as bad: if another payment gets a lost one's key, the provider repeats its "paid" and takes nothing ([bug 2100](bugs/bug-2100-a-new-order-got-a-lost-orders-key.md)).

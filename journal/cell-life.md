@@ -1,5 +1,7 @@
 # A cell's life: creation by cells, listing and deletion
 
+**Partly replaced:** a family's fixed list of subnets is now [several lists](placing-members.md), and the counter that numbered members is [gone](bugs/bug-3073-a-cell-with-another-number.md).
+
 **The problem.** A reviewer built an auction house as a new user would. A cell could not create a cell, so each lot needed a server that held the owner's key. Nothing deleted a cell or a module, though both have quotas,
 and every caller left a nonce for ever. No command listed cells, and the library read up to a page of 128 KiB for each, since their rows lie among their stores.
 

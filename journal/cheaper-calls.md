@@ -1,5 +1,7 @@
 # Cheaper calls
 
+**Partly replaced:** the list of fresh nodes to hash is now [a walk, breadth first](forks.md).
+
 **The problem.** Every replica executes every call, so at the launch each microsecond of the state's thread is 0.8 of a core, and that
 thread is the largest part of a full machine. In a profile of real nodes the trie was 40% of it, the cells' code 16%, and the
 allocator, hashing, copying and the kernel 7% each. The aim was a third less. **It was missed: the gain is 7 to 14%.**

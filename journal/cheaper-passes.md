@@ -1,5 +1,7 @@
 # Passes in batches
 
+**Current.**
+
 **The problem.** Since every replica holds a call to its pass ([bug 45](bugs/bug-45-liar-skips-passes.md)), each call carried 112 bytes more, and each checker verified a second signature.
 A profile of 34bf4dbb put that at 0.8 µs a call for a replica, and a call at 268 bytes to each node, where we guessed that 120 would do.
 

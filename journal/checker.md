@@ -1,5 +1,7 @@
 # The checker
 
+**Partly replaced:** holding the whole record in memory is now [sorting it on disk](second-target.md).
+
 **The problem.** Decide from a record of 11 million events whether any promise was broken, in well under a minute, without
 trusting the system or the driver more than is unavoidable. It was written from the documents, without reading the system.
 

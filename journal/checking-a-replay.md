@@ -1,5 +1,7 @@
 # Checking a replay against what was signed
 
+**Current.**
+
 ## The problem
 
 A client holds a certificate as soon as n - f shares meet on one node. No disk held any trace of that until the next checkpoint, up to a minute later. After a restart of all nodes, each

@@ -1,5 +1,7 @@
 # Fewer and cheaper checkpoints
 
+**Partly replaced:** who encodes a checkpoint is now [the writer](checkpoint-thread.md), and the layout is now [pages and twigs](pages-and-twigs.md).
+
 ## The problem
 
 In `onsale --scale 0.6`, 104 nodes wrote 454 MB/s to one disk, which was all that it could take. About 280 of that were checkpoints. Votes' syncs waited behind them, and holds took 2.1 s with a third of the cores idle.

@@ -1,5 +1,7 @@
 # Why a sale on the standard cells stalled
 
+**Partly replaced:** the 63 segments and their cleaning are now [pages and twigs](pages-and-twigs.md).
+
 ## The problem
 
 `onsale --subnets 1 --scale 0.5` [opened well and then stalled](one-show.md), while 13 nodes wrote 450 MB/s to one disk. We suspected that the log's syncs queued behind checkpoints.

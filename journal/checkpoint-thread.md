@@ -1,5 +1,7 @@
 # Checkpoints off the executing thread
 
+**Partly replaced:** cleaning within a checkpoint is now [a cleaner of its own](pages-and-twigs.md).
+
 ## The problem
 
 At 100,000 calls a second the executing thread spent [13% of its time on checkpoints](checkpoint-stall.md#the-executing-threads-share), in pauses as long as a block. It walked every changed node, measured each packed bucket and encoded the branches.

@@ -1,6 +1,6 @@
 # Checkpoints and cold state
 
-[Pages and twigs](pages-and-twigs.md) have since replaced the layout that this page describes.
+**Partly replaced:** the layout and its cleaning are now [pages and twigs](pages-and-twigs.md), and the clock that evicts is now [two queues](eviction.md).
 
 A checkpoint must not show in p99, must survive a power cut at any moment, and must let 25 GB live in a small memory,
 on a disk whose use levels off. Figures are from the `figures` example (`checkpoints`, `cold`), one run each, on a

@@ -1,5 +1,7 @@
 # A client with no crowd to learn from
 
+**Partly replaced:** dialling is now [one way to dial](one-way-to-dial.md), and comparing sources for the time is now [asking the subnet](time-requests-in-pages.md).
+
 The Rust client learns which replicas are bad from thousands of users. A buyer's browser has a handful of requests. With
 four of 13 replicas swallowing calls, every new buyer who picked one of them waited over 1.2 s for a hold, against a target of
 1 s. One replica that replayed old proofs kept a quarter of returning visitors in the past. [The policy](../docs/design/client-policy.md)

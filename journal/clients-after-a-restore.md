@@ -1,5 +1,7 @@
 # Clients fill the nonces that a restore has lost
 
+**Current.**
+
 **The problem.** A restore takes a subnet back to its backup. A client's nonces and heights only rise, so its next call waited for ever behind nonces that the subnet had forgotten
 ([bug 838](bugs/bug-838-no-call-after-a-restore.md)), and a bridge gave verdicts of the lost chain ([bug 837](bugs/bug-837-a-bridge-answered-from-a-lost-chain.md)). The options were reasoned about, and only the last was built.
 

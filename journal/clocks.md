@@ -1,5 +1,7 @@
 # Clocks and timers
 
+**Partly replaced:** which clocks count in the median is now [only what was agreed](only-what-was-agreed-lasts.md).
+
 ## The problem
 
 Every timer ran on the wall clock, held at the highest reading that it had ever shown. A clock that read an hour ahead for 200 ms

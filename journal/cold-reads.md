@@ -1,5 +1,7 @@
 # Reading the disk in parallel
 
+**Partly replaced:** a thread for each read is now [reads in batches](batched-reads.md).
+
 ## The problem
 
 With 100 million rows of 64 bytes that were not in the page cache, one node answered 2,516 of 7,500 calls a second, with a median wait of 18 s. It made 10,000 reads a second, which is what

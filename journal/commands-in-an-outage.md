@@ -1,5 +1,7 @@
 # Commands in another subnet's outage
 
+**Current.**
+
 **The problem.** While an empty subnet was down, `tess export`, `tess call --trace` and the deployment of a new name all failed. Each asks every subnet.
 
 **A trace** is only a diagnosis, so it now goes on without any subnet but the call's own, and says what it lacks.

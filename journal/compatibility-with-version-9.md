@@ -1,5 +1,7 @@
 # What version 9 made, against version 13
 
+**A record** of a trial of version 9's networks, clients and cells on version 13, and not a decision.
+
 **The question.** Does a network that 34bf4dbb founded upgrade with everything in it, and do that commit's clients and cells still work?
 `testing/old-data` opens its stored data in every test run, but nothing there runs its clients. So we built 34bf4dbb, and tried each against running nodes of 78e0af22.
 

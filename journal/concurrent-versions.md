@@ -1,5 +1,7 @@
 # Reading the state beside execution
 
+**Partly replaced:** the single writer is now [several forks](forks.md).
+
 ## The problem
 
 A read changed the trie: a proof marked the nodes that it showed, a cold node was loaded in place, and any read could evict. So blocks, proofs, slices and snapshot pieces

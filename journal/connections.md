@@ -1,5 +1,7 @@
 # Budgets for connections
 
+**Partly replaced:** sharing by connection is now [accounts](accounts.md).
+
 **The problem.** A review attacked a node as a stranger with no key. One socket that sent pings and never read the pongs grew a
 node by a gigabyte every ten seconds. A ping between two fragments reset what a half-read message was charged. Sockets that had
 pinged held every place, so that newcomers evicted each other. Reads went on being proved for clients that had gone, and reads of a

@@ -1,5 +1,7 @@
 # Where the documents disagreed
 
+**A record** of a review of the documents' promises, and not a decision.
+
 At commit 9ec18d6 some documents promised less than others, and some statements were false. The stronger wording was taken as the promise, and the system was
 changed to keep it wherever it could be. What is left is in the README's [known issues](../README.md#known-issues), unless it says otherwise.
 

@@ -1,6 +1,6 @@
 # Copies in datagrams
 
-**This was built, measured and not chosen.** [Datagrams with parity](datagrams.md) are as quick on World's links, and far better on thin ones. Commit cd165a25 has it.
+**Not chosen.** It was built and measured, and commit cd165a25 has it. [Datagrams with parity](datagrams.md) are as quick on World's links, and far better on thin ones.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Versions of the state as counted handles
 
+**Partly replaced:** the lock behind the handles is now [reading beside execution](concurrent-versions.md), and the worker's lists are now [handles on old states](old-states.md).
+
 ## The problem
 
 Every read of the state took `&mut State` and a height, so blocks, proofs, stream slices and snapshot pieces took turns on one

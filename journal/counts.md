@@ -1,5 +1,7 @@
 # Counts: how CI sees a change that costs CPU
 
+**Current.**
+
 **The problem.** Between 9ec18d6 and 34bf4dbb a call's CPU rose by half and a hold gained a trip, and CI passed throughout. Times cannot be
 asserted there, since machines differ by a factor of two and are shared.
 

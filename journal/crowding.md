@@ -1,5 +1,7 @@
 # 104 nodes on one machine
 
+**Partly replaced:** the checkers' shifts are [gone](naming-batches.md), the low priority of a returning node is now [yielding](bulk-budget.md), and the limit on bots is now [one window for load](one-window.md).
+
 At `--scale 0.4` the first row was met in runs of 20 s and missed in runs of 60. This page follows the bottleneck from there. All
 figures are from the 32-core Xeon VM, and waits are the worst window's p99 of a hold.
 

@@ -1,5 +1,7 @@
 # Datagrams with parity on long links
 
+**Current.**
+
 **The problem.** With World and Links, [a lost packet holds up its link for a round trip](lossy-links.md#what-is-left). In a trace of version 16 at a fifth of the calls, with batches padded to their full size, 5.7% of votes
 and 10.1% of batches were over 20 ms late. A prototype without authentication, bounds or fallback made that none, and took a hold's p99 from 1,366 to 1,040 ms. Votes and shares alone gave 1,231.
 

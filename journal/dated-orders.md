@@ -1,5 +1,7 @@
 # Dated orders
 
+**Partly replaced:** how restrictions, vetoes and undated orders are judged is now [orders that only permit](orders-that-only-permit.md).
+
 ## The problem
 
 Orders form one chain, but each subnet interleaves them with the delegate's calls, vetoes and handovers in its own way. So a subnet that had missed an order carried it out over a newer act. Testers found that

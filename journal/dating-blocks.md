@@ -1,5 +1,7 @@
 # Dating blocks on a slow subnet
 
+**Current.**
+
 ## The problem
 
 A voter cannot tell a block that travelled for 4 s from one that a liar dated 4 s back. Voters used to allow 1 s and the lag of their (f + 1)-th slowest peer. So beside one slow honest node,

@@ -1,5 +1,7 @@
 # When replicas disagree, and what may be deleted
 
+**Current.**
+
 ## The problem
 
 A review had five of 13 nodes execute one block differently, as in a rolling upgrade. Each side saw f + 1 rivals, so every

@@ -1,5 +1,7 @@
 # Ranking and choosing replicas by distance
 
+**Current.**
+
 **The problem.** At the World's sites a hold must take 1,250 ms and a buy 2,500, at every site. They took 1,321 and 2,577, in a run with no spike. So the line had no room for any disturbance.
 
 ## A model first

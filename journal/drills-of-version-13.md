@@ -1,5 +1,7 @@
 # The drills of version 13
 
+**A record** of version 13's drills, and not a decision.
+
 All are of 683cf296. To fit them into the time we ran five at once on 18 cores, beside the outside check and the simulator. That was a mistake: a miss under such load says little, and each has to be run again alone.
 Just before, all 28 trials of the gauntlet passed at 57905c5c, two at a time, as did `watchers`, `ceremony` and `fresh-keys`. `many-modules` and `slow-execution` missed there, beside builds.
 

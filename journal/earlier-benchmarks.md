@@ -1,5 +1,7 @@
 # Benchmarks up to protocol version 5
 
+**A record** of earlier versions' benchmarks, and not a decision.
+
 This was `docs/benchmarks.md` until that page was cut to the current figures.
 
 Waits are in ms: the p99 of the worst 10 seconds, at a 30 ms round trip. [The target](../gatehouse/onsale/README.md) has two rows:
@@ -11,7 +13,7 @@ Waits are in ms: the p99 of the worst 10 seconds, at a 30 ms round trip. [The ta
 
 Misses are in bold. Every run below passed the checker. Unless it says otherwise, it left nothing unanswered and had 100% fresh reads. *The Xeon* and *the EPYC*
 are 32-core VMs with one disk. The baseline is `3b8ebff` ([its page](baseline.md)). Unless it names a later one, every figure on this page is from commit `9ec18d6` or before,
-and so without the cost of [the fixes since](README.md#bugs).
+and so without the cost of [the fixes since](bugs/README.md).
 
 ## The last runs before the fixes
 

@@ -1,5 +1,7 @@
 # The drills' earlier runs
 
+**A record** of earlier versions' drills, and not a decision.
+
 These are the runs up to protocol version 10, and the first of version 11, with each drill as it then was. [The manual](../testing/drills/README.md) has today's.
 
 Every run is listed, the misses too. Those before the last round were on one 32-core Xeon VM with one disk, shared with builds and with each other
@@ -89,7 +91,7 @@ to 336 ms in each 10 s. [The journal](catch-up.md) has the causes and the mends.
 
 ## cold-state
 
-The line [State](../gatehouse/onsale/README.md#the-second-target) on one subnet of 13 at 7,500 calls/s, for 90 s, with a sixteenth of the line's state and cache: 1.6 GB of live rows and
+The line [State](../gatehouse/onsale/README.md#state) on one subnet of 13 at 7,500 calls/s, for 90 s, with a sixteenth of the line's state and cache: 1.6 GB of live rows and
 128 MiB, at a width of 4. One node restarts halfway. It judges the first row, the restart (10 s) and a node's memory beside its cache (2 GiB). DIR must be on a disk
 that gives 20,000 reads a second for each node. The drill reports what it gives, and `--nodes N` runs a smaller subnet.
 **The full form [has not passed](version-10.md#what-failed).**

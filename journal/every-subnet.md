@@ -1,5 +1,7 @@
 # Proving that no subnet was left out
 
+**Current.**
+
 ## The problem
 
 Commands and lookups took the subnets that they happened to know for the network, and silence for absence (bugs 755, 757, 830, 831, 843 and 1023). These options were reasoned about, and only the last was built.

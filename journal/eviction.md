@@ -1,5 +1,7 @@
 # Choosing what leaves the cache
 
+**Current.**
+
 ## The problem
 
 A cold node's state thread took 53 to 62 µs a call, nearly half of it in the sweep that evicts. That alone held a replay under 19,000 calls a second. A profile and a reading showed two causes.

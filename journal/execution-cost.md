@@ -1,5 +1,7 @@
 # What a call costs the thread that executes
 
+**Current.**
+
 **The problem.** One subnet should run 48,000 to 60,000 calls a second on one thread, with a block every 50 ms. The aim was less CPU
 for each call. **It was missed**: the change of compiler ([loading modules](loading-modules.md)) cost more than anything here was
 shown to win back.

@@ -1,5 +1,7 @@
 # A window on execution that follows the distance
 
+**Current.**
+
 **The problem.** With State, Links and World together, [rounds lasted 450 ms](together.md#what-is-left-and-why) where idle ones last 180. We blamed TCP. But `making.room` let block h carry a payload only once h - 2 had been executed,
 so two rounds lasted as long as one block's finalization and execution together. In World a block is final only after two rounds, so every millisecond of execution lengthened them.
 

@@ -1,5 +1,7 @@
 # A greedy neighbour
 
+**Partly replaced:** each tenant's portion of ingress is now [one window for load](one-window.md), and the manager's rest is now [gas for compiling](loading-modules.md).
+
 **The problem.** Gas was shared fairly ([scheduling](scheduling.md)), and so was each batch. We expected `greedy-tenant` to
 find a weak spot or two. In its first run Gatehouse missed the second row under every attack. That run also had too few
 cores, so it could not tell the causes apart; we found most of them by reading the code with its figures in hand, and mended

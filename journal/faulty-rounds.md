@@ -1,5 +1,7 @@
 # What the slowest calls wait for when nodes fail
 
+**Current.**
+
 ## The problem
 
 One call in a hundred of a 10 s window is 100 ms of all calls. So a p99 is decided by one or two bad rounds, or by the calls that went to a

@@ -1,5 +1,7 @@
 # Fewer trips and fewer writes
 
+**Partly replaced:** the first form of previews is now [previews](previews.md), and calls now go [straight to the maker](hints.md).
+
 **The problem.** A hold took 8 one-way trips and a buy 20, and over half of a round's CPU went on messages. Three changes were built, and b0105770 has a switch for each.
 
 - **U,** [finality on the votes of all n](unanimity.md).

@@ -1,5 +1,7 @@
 # A workspace's first build
 
+**Current.**
+
 **The problem.** Each new workspace compiled the macros' libraries again, and with Debian's compiler also `core` and `alloc`. A newcomer waited 70 s for each, and about 150 tests make a workspace of their own.
 
 | Option | Why, or why not |

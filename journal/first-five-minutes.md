@@ -1,5 +1,7 @@
 # The first five minutes
 
+**A record** of a newcomer's trial of the tutorial, and not a decision.
+
 An author cannot see what a tutorial leaves out. So someone who had read nothing else followed
 [the tutorial](../docs/build/tutorial.md) word for word in an empty folder, and then made the mistakes that a newcomer makes. They began
 with a built `tess`, so `cargo install` was not timed, and the machine had a compiler for WebAssembly, so none was fetched.

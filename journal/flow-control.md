@@ -1,5 +1,7 @@
 # One window on execution, in place of shrinking blocks and a chosen pace
 
+**Partly replaced:** the fixed window of two heights is now [one that follows the distance](execution-window.md), and the fixed pace is now [a stretch](stretching.md).
+
 ## The problem
 
 Rounds of 50 ms need more CPU than a crowded machine has, so they must stretch. Consensus must also not outrun execution. The old

@@ -1,5 +1,7 @@
 # Several writers of one trie
 
+**Current.**
+
 ## The problem
 
 Groups of cells should run side by side, but the trie had one writer. About half of the executing thread's time was the trie's: descending, copying paths, hashing and freeing.

@@ -1,5 +1,7 @@
 # The launch on one machine
 
+**Partly replaced:** how many replicas a pool uses is now [f + 1 or more](fuller-frames.md), and link-time optimisation is now [a profile of its own](a-quicker-install.md).
+
 ## The problem
 
 With the [stretch](stretching.md), 104 nodes on one machine no longer collapse at the launch's rate, but holds waited 1,014 and 1,180 ms where the target is 500.

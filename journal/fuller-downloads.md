@@ -1,5 +1,7 @@
 # Filling a fast link with a download
 
+**Current.**
+
 ## The problem
 
 A wiped node's [copy of 10 GB](cold-reads.md#25-gb-on-one-node-and-10-gb-to-a-second) used 22% of 1 Gbit/s, where 70% are needed, and its run had a violation that nobody read. That subnet had two nodes. With 2 GB it gave 20% again.

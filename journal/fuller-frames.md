@@ -1,5 +1,7 @@
 # Fewer and fuller frames
 
+**Partly replaced:** equal use of f + 1 replicas, however far, is now [the nearest replicas](nearest-replicas.md).
+
 **The problem.** At the launch's load for a subnet, the nodes' API threads and the driver took 27% of all CPU, and over a third of that was the kernel and the runtime. Each of the
 driver's threads woke every millisecond, and sent a frame of about nine requests to each of 13 replicas every 10 ms. The delay line wakes a node three times for a frame.
 

@@ -1,5 +1,7 @@
 # Fuzzing
 
+**Current.**
+
 **The problem.** Peers, clients and disks may send anything, and must cause errors, never a panic, a hang or an allocation
 out of proportion. Tests try only the bad bytes that their author thought of.
 

@@ -1,5 +1,7 @@
 # Gas prices cold leaves only
 
+**Current.**
+
 ## The problem
 
 Rule `gas.disk` priced each level of the trie between a key and the nearest listed node as a read. That was true of the old layout. With an index in memory a cold key takes one read, and a call of the sale paid for about seven.

@@ -1,5 +1,7 @@
 # Gas for long rounds, and prefetching for streams
 
+**Current.**
+
 ## The problem
 
 A block had 150,000,000 gas however long its round. A cold call costs about 370,000, shared between a subnet's groups, so at a width of 8 a block held about 3,000.

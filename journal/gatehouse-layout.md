@@ -1,5 +1,7 @@
 # How Gatehouse lays out its cells
 
+**Current.**
+
 **The problem.** At launch 96,000 looks a second each carry a whole seat map, and 13 replicas each pay for every message.
 The gas prices say where that cost is: 1,000 for a read and 3,000 for a write, against 1 to 3 for a byte. So a message
 should touch few keys, and a seat map should be small.

@@ -1,5 +1,7 @@
 # A gateway with a thread for each core
 
+**Current.**
+
 ## The problem
 
 With a connection for each buyer, the launch took 62 cores of gateways beside the nodes' 47. A profile showed that TLS was at its floor, and that the cost was the fleet: 288 processes of one thread, each a fifth busy, with its own

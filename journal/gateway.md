@@ -1,5 +1,7 @@
 # Gateways
 
+**Partly replaced:** one thread for a process is now [a thread for each core](gateway-threads.md), and many gateways on one machine are now [worker processes](gateway-workers.md).
+
 ## The problem
 
 The on-sale's driver sent two million users down a few shared sockets. Real buyers each have a connection of their own. A

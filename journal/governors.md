@@ -1,5 +1,7 @@
 # Governors, and tenants with several owners
 
+**Current.**
+
 ## The problem
 
 One `operator.key` could give any tenant to any key with one `tess admit`, and it could never be replaced. No consortium can accept either.

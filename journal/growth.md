@@ -1,5 +1,7 @@
 # What a node keeps, and how often it writes it
 
+**Partly replaced:** the allocator's longer delay is [gone](bugs/bug-1924-freed-memory-kept-for-a-minute.md).
+
 ## The problem
 
 At the launch's load a node grew by 5 MB a second. On a 32-core EPYC VM the kernel spent 7 to 9% of the machine on zeroing fresh pages,

@@ -1,5 +1,7 @@
 # The signer's model across a handover
 
+**Current.**
+
 ## The problem
 
 To change its members or its release, a subnet must end one *epoch* and begin the next. Heights above the end are then used twice, by two committees that share most of their keys.

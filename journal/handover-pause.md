@@ -1,5 +1,7 @@
 # Where a handover's time went
 
+**Current.**
+
 ## The problem
 
 Replacing four running members added 787 to 1,234 ms to the longest call, where 500 are allowed, and a change of release came within 140 ms of its 2,500. We ran `drill changes` with each block logged, and followed the slowest calls

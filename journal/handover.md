@@ -1,5 +1,7 @@
 # The handover
 
+**Partly replaced:** a leaver now [erases its own shares](bugs/bug-1560-leavers-kept-their-shares.md).
+
 ## The problem
 
 A network was frozen at its founding. A member that left, or whose key leaked, used up one of the f for ever, and a new protocol version took two edits and two restarts by everyone.

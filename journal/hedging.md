@@ -1,5 +1,7 @@
 # How a client gets past replicas that do not answer
 
+**Partly replaced:** the budget for copies is now [paid for by answers](one-queue.md), and the estimate of the time is now [asked of the subnet](time-call.md).
+
 ## The problem
 
 Four of 13 replicas may swallow calls, from any moment on. That is 31% of the calls, and the target is a p99 of 1 s in

@@ -1,5 +1,7 @@
 # Five trips in place of seven
 
+**Current.**
+
 **The problem.** On a quiet machine a quarter of the launch had holds of 210 ms and buys of 465, where 200 and 450 are needed. On separate machines [the way into a block](where-the-time-goes.md) took 95 ms against a limit of 48.
 Three of a hold's seven trips are consensus, and one carries the shares. Two are the client's. The other two only pass the call on, from its replica to the maker, and the certificate back from that replica.
 

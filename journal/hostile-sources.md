@@ -1,5 +1,7 @@
 # Sources of snapshots that lie
 
+**Current.**
+
 **The problems.** A review found three ways for liars to hold back a node that was behind.
 
 - Two of them answered "I no longer hold that" and offered the snapshot again. The request went back and forth between them for ever.

@@ -1,5 +1,7 @@
 # Turns at an inbox
 
+**Current.**
+
 **The problem.** An inbox was one queue, and three rules had been added to keep one tenant from holding up another in it. I5 gave each other tenant 32 places, by an *estimate* of their gas, with a second
 queue behind those. I8 let a cell's own messages overtake forwarded ones, on a credit. A third gave paced calls one turn in a power of two. A message could wait in six places, a cell's row had seven fields for this, and
 two bugs were open: an estimate can be diluted ([192](bugs/bug-192-cheap-calls-dilute-an-estimate.md)), and answers that must keep their order closed the cell ([114](bugs/bug-114-anothers-answers-close-a-cell.md)).

@@ -1,5 +1,7 @@
 # Telling whether a state descends from a block
 
+**Partly replaced:** clients' reliance on gaps in time is now [restores without clocks](restores-without-clocks.md).
+
 ## The problem
 
 A node and a backup both inferred "same chain" from gaps in time ([bug 235](bugs/bug-235-another-chain-adopted.md), [bug 730](bugs/bug-730-refresh-took-another-chain.md)). That misses a short gap, a forgotten one, and clocks that were set back.

@@ -1,5 +1,7 @@
 # Indexes
 
+**Current.**
+
 **The problem.** The clearing house kept two indexes by hand. A later release could add none: an `#[upgrade]` over 8,629 rows ran out of gas, and a `#[convert]` may write no other map.
 
 An index that is silently incomplete or stale gives wrong answers, so the design is mostly about when it may be read. The options were judged by cases, and only the chosen ones were built.

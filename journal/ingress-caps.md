@@ -1,5 +1,7 @@
 # The caps of ingress
 
+**Partly replaced:** admission's rate and its price for bytes are now [one window for load](one-window.md).
+
 **The problem.** One subnet should take 150,000 calls a second. By arithmetic, six things in ingress stopped it sooner. **That rate has not been run with these changes,**
 because execution and the price of cold state stop a subnet first. The limits below are arithmetic, for calls of 213 bytes and rounds of 50 ms.
 

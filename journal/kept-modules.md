@@ -1,6 +1,6 @@
 # A conversion runs only from the module that first released it
 
-Its upgrades in between, its silence about edits and its pinning of old locks caused six bugs. [One upgrade through kept modules](one-upgrade-through-kept-modules.md) replaced those parts.
+**Partly replaced:** the upgrades in between, the silence about edits and the pinning of old locks, which caused six bugs, are now [one upgrade through kept modules](one-upgrade-through-kept-modules.md).
 
 A cell that skips a release used to run that release's conversions from the newest module, so any edit to them gave it other values than its peers had. Bugs 16, 276, 480, 570 and 660 were each mended by reading more source text.
 A tester then found eleven more such edits in an hour (bugs [780](bugs/bug-780-conversion-followed-its-constant.md), [783](bugs/bug-783-lock-missed-changes.md) and [784](bugs/bug-784-old-conversion-changed-unseen.md)).

@@ -1,5 +1,7 @@
 # Making keys without a dealer
 
+**Current.**
+
 **The problem.** Each subnet needs two threshold BLS keys, one that takes f + 1 shares and one that takes n - f, and no
 machine may ever see either whole. It happens once, with the operators present, so it can afford to need all of them. What
 it cannot afford is to succeed with a key weaker than it looks.

@@ -1,5 +1,7 @@
 # Large modules
 
+**Current.**
+
 **The problem.** A module could have 256 KiB of code. Gatehouse's event cell used 93% of that, and one use of `serde_json` passed it. The limit was there because a block validates a module (41 gas a byte) and compiles it (about 160), and 1 MiB would hold a subnet up for 200 ms.
 
 The options were judged by cases, and only the chosen ones were built.

@@ -1,5 +1,7 @@
 # What an answer handler does when it has no room to send
 
+**Partly replaced:** the bound at which a handler fails is now [overdrafts that slow down](overdrafts-that-slow-down.md).
+
 The manual promised that no quota or suspension fails an answer handler, but its `send` still needed room ([bug 777](bugs/bug-777-half-a-deal.md)). Any fix must keep three other things: memory is bounded,
 circles of calls do not deadlock, and each pair of cells keeps its order. The options were compared by reasoning, and only the last was built.
 

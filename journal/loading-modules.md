@@ -1,5 +1,7 @@
 # Loading modules
 
+**Partly replaced:** compiling every module within a block is now [on another thread for large ones](large-modules.md), and reads of the disk now [have a price](price-of-the-disk.md).
+
 **The problem.** Gas did not pay for compiling a module or making an instance, and both caches were each node's own affair. A review
 showed what followed. A ring of 129 tiny modules took 52 to 60 ns for a unit of gas, and kept a subnet down even after a restart. With
 513 it took up to 55,000. One module of 39 KB kept the compiler, and so execution, busy for 54 s. And because the optimiser decided

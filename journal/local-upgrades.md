@@ -1,5 +1,7 @@
 # How `tess up` upgrades a network
 
+**Current.**
+
 ## The problem
 
 A local network is stopped by Ctrl-C, so its last calls are only in its logs. Since [bug 214](bugs/bug-214-local-networks-could-not-upgrade.md), the new `tess up` replayed those itself, certified the result and copied it to every node.

@@ -1,5 +1,7 @@
 # Logins and sealed fields
 
+**Partly replaced:** comparing `clientDataJSON` as a prefix is now [parsing it](bugs/bug-897-passkey-with-other-json.md).
+
 **The problem.** A new device was a new buyer. The recovery code of [bug 246](bugs/bug-246-a-browser-deletes-the-only-key.md) copies the secret key, so nothing could be revoked. A reviewer who checked a passkey with the
 crate `p256` got 317 KB of code, where a module may have 256. And a new key read every e-mail address, while one that had been overwritten was still in the nodes' files 80 s later.
 

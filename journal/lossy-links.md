@@ -1,5 +1,7 @@
 # Long links that lose packets
 
+**Not chosen.** [Datagrams with parity](datagrams.md) came later.
+
 ## The problem
 
 With Links and World alone, holds had taken [1,902 ms](together.md#asking-again), where 1,250 are allowed. We guessed that each lost packet of a batch cost its voter a round trip.

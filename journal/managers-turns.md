@@ -1,5 +1,7 @@
 # The manager's work does not wait behind the tenant's
 
+**Current.**
+
 A migration ran on a timer of the tenant's, and a deletion waited for the tenant's storage. So whatever stopped the tenant also stopped the work that would have freed it
 (bugs [778](bugs/bug-778-marks-passed-the-quota.md), [794](bugs/bug-794-overdrawn-cell-never-freed.md) and [796](bugs/bug-796-suspension-left-upgrade-unanswered.md)). The options were compared by reasoning.
 

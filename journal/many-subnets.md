@@ -1,6 +1,6 @@
 # A round among many subnets
 
-[Carriers](carriers.md) have since replaced the turns that this page chose.
+**Replaced by** [carriers](carriers.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Migration and export
 
+**Partly replaced:** the manager's timer is now [a step before the cells run](managers-turns.md), and an export's heights are now [a cut](moves-export-cut.md).
+
 **The problem.** One map of 3,000 rows could not be upgraded, since [a conversion](types.md#conversions) had one message's gas. A reviewer's own export of 2,000 cells mixed six heights, and no tool carried a tenant to another network.
 
 The options were weighed by reasoning, unless they have figures.

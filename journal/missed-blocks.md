@@ -1,5 +1,7 @@
 # Batches that miss their block
 
+**Not chosen.**
+
 **The problem.** On 34 machines, the longest step of a hold was from its sending to the making of its block: 99 ms typically and 196 in the slowest 1%, where two trips and half a round are about 70. We took that for batches that miss their block.
 
 **Nothing here was kept.** Calls were later sent straight to the maker [in another way](hints.md).

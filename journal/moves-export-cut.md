@@ -1,5 +1,7 @@
 # Where an export cuts
 
+**Partly replaced:** the wait of 4 s on certified time is now [asking the subnet for the time](time-call.md).
+
 **The problem.** An export takes one height of each subnet. Those must have all that was saved before it began, must not divide a call, and must leave no
 message behind (bugs 807 to 810). The exporter has no key, and may reach only one gateway.
 

@@ -1,5 +1,7 @@
 # What a tenant keeps when it moves
 
+**Current.**
+
 **The problem.** Outboxes' keys, the bridge's store, buyers' keys and passkeys were all named by the present network. A move changed every one, so cards were
 charged twice and accounts vanished (bugs 805, 813, 814 and 817). Calls must go on naming the present network, or old ones could run again. And no fix may
 change the key of an entry that is open when a bridge is upgraded. None of these options was measured: they differ in what they get wrong, not in speed.

@@ -1,5 +1,7 @@
 # The stages of an import
 
+**Current.**
+
 **The problem.** An import spans blocks and subnets, so it cannot be atomic. It had one flag, and closed the tenant with a pretended pass policy. Calls and timers ran on
 half a tenant, and half an abandonment looked like half an import (bugs 806, 811, 812, 815, 818, 1043 and 1045).
 

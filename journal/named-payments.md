@@ -1,5 +1,7 @@
 # Every payment is named by its author
 
+**Current.**
+
 **The problem.** [Causes](causes.md) gave `push` a default key, which was wrong in four of that page's eight rows, and silently. A tester was asked to break its argument that no default is right.
 
 **The argument holds, but its conclusion does not.** Two runs that push `(7, 500)` and `(8, 500)` may be one payment or two, and the platform cannot tell. It follows that there should be no default, not that a wrong one must be kept.

@@ -1,5 +1,7 @@
 # Names that are slow or have many addresses, and logs that nobody reads
 
+**Current.**
+
 ## Names
 
 A node allowed 1.2 s for a peer's look-up and all of its addresses together, and each try began afresh. The C library waits 5 s before it

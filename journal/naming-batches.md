@@ -1,5 +1,7 @@
 # Naming batches: quickly, and without giving liars an opening
 
+**Current.**
+
 ## The problem
 
 Two problems pulled in opposite directions.

@@ -1,5 +1,7 @@
 # A pool that kept leaving its nearest replica
 
+**Current.**
+
 **The problem.** With World and Links, the worst 10 s were always the first, and looks missed their 500 ms at the far sites. We had blamed cold congestion control.
 But in Sao Paulo the *median* look took 190 to 385 ms for the first four seconds, and 60 afterwards. In Johannesburg it went back to 230 for the last five. Those requests were going to other continents.
 

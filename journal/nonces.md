@@ -1,5 +1,7 @@
 # Nonces and early calls
 
+**Current.**
+
 **The problem.** A user's calls reach different replicas, and so different batches, in any order. They must run in nonce
 order. Bots send each call once and never retry, so every call of theirs that is refused leaves a gap for ever, and all
 their later calls to that cell are early. Under overload, early calls are therefore not the rare case: they may be most

@@ -1,5 +1,7 @@
 # Opening what older releases wrote
 
+**Current.**
+
 ## The problem
 
 Stored data must open in every later release, but no test had opened a checkpoint of an older build. Tests cut new rows short, or

@@ -1,5 +1,7 @@
 # Starting from an old disk
 
+**Partly replaced:** handing a node back its votes is now [the signer's mark](signer.md).
+
 Safety rests on two promises: having backed one block, do not vote to finalize another, and the reverse. A node that is
 wiped, or restored from a copy, has forgotten what it promised, and its disk looks like any other. The rules and the
 argument are in [docs/protocol.md](../docs/design/safety.md#old-disks). These options were reasoned about; only the last was built.

@@ -1,5 +1,7 @@
 # One handle and one budget for old states
 
+**Current.**
+
 ## The problem
 
 A state was kept for five reasons: it waited for a certificate, was the newest certified one, was pinned for peers, was leased to one, or was being paged through by a client.

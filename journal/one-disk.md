@@ -1,5 +1,7 @@
 # 104 nodes on one disk
 
+**Current.**
+
 **The problem.** At 333bc19b, `onsale --scale 1` gave holds of 18 s on a quiet 32-core machine with AVX-512 IFMA, and used only 24 of its cores.
 
 ## What that sale's record shows

@@ -1,5 +1,7 @@
 # One trie, one kind of proof
 
+**Current.**
+
 **The problem.** Three things leave a subnet and have to be believed: replies, reads and messages for other subnets.
 Replies must also outlast a restart by a minute, and reach a node that catches up from a snapshot.
 

@@ -1,5 +1,7 @@
 # One queue, which counts gas and rounds
 
+**Partly replaced:** admission's rates and its narrowing window are now [one window for load](one-window.md).
+
 **The problems,** each from a profile of 34bf4dbb.
 
 1. Past the top rate, 19,900 calls a second were checked, spread and logged, and then turned away for want of gas. Such blocks are quick, and rule V3 saw only time.

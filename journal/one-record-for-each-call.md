@@ -1,5 +1,7 @@
 # One record for each signed call, and one way to end
 
+**Current.**
+
 ## The problem
 
 Bugs 825, 826, 827, 850, 851, 852, 855 and 1030 had two causes. What a client knew of a call was spread over the store's lists, a map of

@@ -1,5 +1,7 @@
 # One upgrade runs all the kept modules' conversions, and compares them
 
+**Current.**
+
 [Kept modules](kept-modules.md) were first run by upgrading the cell to each in turn. A tester of that change found six bugs, 1220 to 1225. They had two causes: releases in between committed and served, and `tess` guessed which code the author meant.
 
 ## Who runs the kept modules

@@ -1,6 +1,6 @@
 # One vote for each clock
 
-This rule caused bugs 1320 and 1321. [Only what was agreed outlasts its reading](only-what-was-agreed-lasts.md) amends it, and brings back the tests that it replaced.
+**Partly replaced:** which readings last, and the tests that this rule replaced, are now [only what was agreed](only-what-was-agreed-lasts.md). It had caused bugs 1320 and 1321.
 
 ## The problem
 

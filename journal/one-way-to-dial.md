@@ -1,6 +1,6 @@
 # One way to dial
 
-Current. It replaces the rules for dialling of [connection storms](storms.md), [slow gateways](slow-gateways.md) and bugs [60](bugs/bug-60-silent-partition.md) and [93](bugs/bug-93-dials-run-out.md).
+**Current.** It replaces the rules for dialling of [connection storms](storms.md), [slow gateways](slow-gateways.md) and bugs [60](bugs/bug-60-silent-partition.md) and [93](bugs/bug-93-dials-run-out.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # One window for load
 
+**Current.**
+
 **The problem.** Seven controllers throttled the same calls, and three of them reacted to one delay. Each had been added for a case that the others missed:
 
 | Controller | Its state | It was for |

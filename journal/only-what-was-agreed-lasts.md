@@ -1,5 +1,7 @@
 # Only what was agreed outlasts its reading
 
+**Current.**
+
 ## The problem
 
 [One vote for each clock](one-vote-for-each-clock.md) kept a time that nobody had agreed with ([1320](bugs/bug-1320-boot-clock.md)), and dropped readings that a majority had agreed with ([1321](bugs/bug-1321-short-pause.md)).

@@ -1,5 +1,7 @@
 # The on-sale driver
 
+**Current.**
+
 **The problem.** It must sign, send, verify and record 180,000 events a second on the machine that also runs the nodes, and
 every millisecond that it is late counts against them. All figures are from a 32-core Xeon VM that was shared with builds and
 other runs, at load averages of 60 to 220, so they are rough.

@@ -1,6 +1,6 @@
 # Orders that only permit, and restrictions that win
 
-Current. It ends bugs 1120, 1264, 1630, 2025, 2162, 2164 and 2231, and leaves 1260 open. The options were reasoned about, and only the chosen ones were built.
+**Current.** It ends bugs 1120, 1264, 1630, 2025, 2162, 2164 and 2231, and leaves 1260 open. The options were reasoned about, and only the chosen ones were built.
 
 ## Admissions
 

@@ -1,5 +1,7 @@
 # An outbox is delivered in attempts that only a scan begins
 
+**Current.**
+
 Bugs 829, 845, 846, 1020 and 1034 had one cause. A scan copied all that it knew of an entry into a task, which then retried by itself for ever, and held one of 1,024 places.
 
 | Option | Why, or why not |

@@ -1,5 +1,7 @@
 # Gas and bytes alone bound outcomes
 
+**Current.**
+
 **The problem.** An outcome stays in the state for 90 s, and a reply may have 16 KiB. Large outcomes used to count against an allowance of their
 tenant's (rule O4). Whoever filled it shut out all the tenant's callers, so each way of filling it got a rule of its own: shares for addresses at
 nodes and gateways (V7), a part for each author (O5), and aliases for a gateway's clients, with a request to carry them.

@@ -1,5 +1,7 @@
 # Overdrafts slow down, and never refuse
 
+**Current.**
+
 **The problem.** Three rounds of rules for handlers that lack room each caused new bugs. Version 14 still dropped handlers ([1760](bugs/bug-1760-callbacks-deadlock.md), [1501](bugs/bug-1501-callbacks-dropped.md), [777](bugs/bug-777-half-a-deal.md)),
 failed calls falsely ([706](bugs/bug-706-outage-fails-a-cells-call.md)), and stopped work for an outage that it did not need ([1840](bugs/bug-1840-an-unused-subnets-outage.md), [1763](bugs/bug-1763-callbacks-take-every-share.md), [1761](bugs/bug-1761-upgrade-deadlocks-draws.md)).
 Three principles were missing.

@@ -1,5 +1,7 @@
 # Keeping the throughput under overload
 
+**Partly replaced:** the budget for retries is now [one line for each tenant, paid for by answers](one-queue.md).
+
 ## The problem
 
 `drill overload` offers one subnet twice the highest rate R at which it meets the target. It answered about half of R, and went on doing so for

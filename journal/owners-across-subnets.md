@@ -1,5 +1,7 @@
 # Owners across subnets
 
+**Partly replaced:** an admission on a proof alone is now [an order that only permits](orders-that-only-permit.md).
+
 ## The problem
 
 A cell knows its caller by a tenant's number. So a key that owns the tenant on any subnet has its say on all. Each subnet decided alone who that was: a new one from the founder's key and a replay of

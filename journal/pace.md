@@ -1,5 +1,7 @@
 # The pace of rounds
 
+**Replaced by** [a window on execution](flow-control.md) and [a pace that stretches](stretching.md).
+
 ## The problem
 
 A round costs each node a fixed amount, however few calls it carries: two threshold signatures, some sixty messages each

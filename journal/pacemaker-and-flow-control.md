@@ -1,5 +1,7 @@
 # One pacemaker and one flow control
 
+**Current.**
+
 **The problem.** Each bug about timers or backlogs had got its own rule, wherever it showed. A round's waits were worked out in four files from two
 tables of the same heartbeats. Seven inputs could slow or stop execution, five of them through setters on the type that also stored the blocks. A change
 to either had to be made without seeing the whole.

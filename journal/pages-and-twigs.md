@@ -1,5 +1,7 @@
 # Pages and twigs: the state's layout on disk
 
+**Current.**
+
 [The manual](../docs/design/store.md) describes it.
 
 ## The problem

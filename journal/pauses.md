@@ -1,5 +1,7 @@
 # Pausing a cell
 
+**Current.**
+
 **The problem.** A deploy of the clearing house under load was refused 12 times of 12. It changed an answer handler's context, and some call was always in flight.
 
 The options were judged by cases, and only the chosen ones were built.

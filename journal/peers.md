@@ -1,5 +1,7 @@
 # Measuring against etcd, and on separate machines
 
+**Partly replaced:** shrinking blocks when execution lags is now [a window on execution](flow-control.md).
+
 ## What would be unfair to etcd
 
 A comparison that we wrote ourselves is worth only as much as the care taken over the other side. Each doubt was settled

@@ -1,5 +1,7 @@
 # Previews again, at half the price
 
+**Current.**
+
 **The problem.** A message takes five trips from one subnet's block to another's maker, and a buy's way there and back takes a whole number of rounds: four or five.
 [Previews](fewer-trips.md) make that four trips, and so three rounds or four. They were [removed](a-rounds-cost.md#previews) for costing 17 messages a stream and round. Thirteen of those were the maker's requests.
 

@@ -1,5 +1,7 @@
 # The price of the disk
 
+**Partly replaced:** the price for each level of the trie is now [gas for cold leaves](gas-for-leaves.md).
+
 **The problem.** Rule G10 makes a large tenant pay for rows that are not in memory ([bug 44](bugs/bug-44-unpaid-disk.md)). A profile of the sale gave it 5.4 µs of each call, on the one thread that
 executes: every access hashed a name with BLAKE3 and searched one B-tree of up to a million names. It also capped a tenant's share at 64 MiB, whatever the nodes had. The sale outgrew that, so a call
 cost 150,000 gas instead of 27,000, and blocks were full while the processor was idle.

@@ -1,5 +1,7 @@
 # A thread for clients and their proofs
 
+**Partly replaced:** borrowing the trie under a lock is now [reading beside execution](concurrent-versions.md).
+
 **The problem.** Clients' sockets ran on the thread that votes, and their proofs on the thread that executes. A flood of reads
 delayed both. Each frame of reads also woke the two threads four or five times, and 104 nodes share 32 cores, so a cure that added
 wake-ups would have cost more than it gave.

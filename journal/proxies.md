@@ -1,5 +1,7 @@
 # Proxies, certificates and metrics
 
+**Partly replaced:** closing a browser's hung dial after 1.5 s is now [one way to dial](one-way-to-dial.md).
+
 **The problem.** Fairness goes by address, and ordinary set-ups broke that. A balancer hid every client behind its own address, a pod's address could not be listed, and one IPv6 home had 256 shares.
 A renewed certificate was served only after a signal that Kubernetes never sends, and nginx 1.22 could not connect at all. No option below was measured.
 

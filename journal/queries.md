@@ -1,5 +1,7 @@
 # Queries that the client verifies
 
+**Current.**
+
 **The problem.** "The best four seats" had to be a signed call. It waited 171 ms where a read took 41, needed a nonce, could not be watched, and ran out of gas once 10,500 seats were sold.
 
 **The decision.** The client runs the cell's own module over proven rows. Nodes know nothing of it: to them a query is a call, and only a section that clients read marks it.

@@ -1,5 +1,7 @@
 # Quicker tests
 
+**Current.**
+
 **The problem.** `cargo xtask test` took 27 minutes on 32 cores, and the aim was 12 with no test dropped or weakened. Its steps ran one after another. Most of the time went on tests of real
 processes and of browsers, which mostly wait, while the tests that compute had to wait for them.
 

@@ -1,5 +1,7 @@
 # Quotas that never wait
 
+**Partly replaced:** calls now wait for room, and the bound on overdrafts is now [overdrafts that slow down](overdrafts-that-slow-down.md).
+
 **The problem.** When a subnet slows, messages for it must not pile up without end, nor hold up messages for others. Yet a
 purchase that has taken the money must be able to finish. The options here were reasoned about. Only the chosen one was
 built, and it is tested at quotas of one to four calls, alone and together with full inboxes, full storage and blocks of

@@ -1,5 +1,7 @@
 # Ranking: skipping silent makers, and demoting bad ones without trusting liars
 
+**Current.**
+
 This replaces the bench of [weak-makers.md](weak-makers.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Overload: reads that give way, and blocks that are not overfull
 
+**Current.**
+
 **The problem.** [`drill overload`](overload.md#the-whole-drill) answered 72% of its best rate R in the worst window (90), and an accepted call took 6.6 s (4). **The line is still missed.**
 
 ## Reads

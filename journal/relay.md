@@ -1,5 +1,7 @@
 # Relaying blocks and quorums
 
+**Current.**
+
 In the paper, every node passes on each block that it backs and each quorum that it sees. That makes the proofs short,
 but a frame costs 19 to 38 µs to send and receive, and 104 nodes must share 32 cores. Real links also lose messages, when
 a connection breaks or a node restarts, so some way to ask for what is missing is needed in any case. The question was

@@ -1,5 +1,7 @@
 # One source, one module
 
+**Current.**
+
 **The problem.** The counter's module held three absolute paths, and had two hashes when the SDK lay in two places. So one owner could not check the module that another proposed.
 
 | Option | Verdict |

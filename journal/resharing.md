@@ -1,5 +1,7 @@
 # New shares of an old key
 
+**Current.**
+
 **The problem.** Clients trust one certifying key for each subnet, for good. A member who leaves, or whose share leaks, must stop counting without that key changing, without a dealer, and without the leaver's help.
 
 | Option | Verdict |

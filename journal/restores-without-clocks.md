@@ -1,5 +1,7 @@
 # Telling what a restore has lost, without clocks
 
+**Current.**
+
 ## The problem
 
 Nodes tell two chains apart by [incarnations](incarnations.md). Everything else still went by dates, and so trusted that a restored subnet's clocks read later than its last lost block.

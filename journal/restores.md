@@ -1,5 +1,7 @@
 # When restored nodes may serve
 
+**Current.**
+
 ## The problem
 
 A quorum of restored nodes began a chain from the backup, even beside a member that had later calls ([bug 732](bugs/bug-732-restored-nodes-outvoted-a-survivor.md)).

@@ -1,5 +1,7 @@
 # An independent review
 
+**A record** of an early review, and not a decision.
+
 Someone who wrote none of it read the documents, then consensus, the replica, ingress, witnesses and snapshots, parcels
 and streams, the client's verifier and the links. The question was how 4 liars of 13, a hostile client or an unlucky
 crash could fork, forge, stall, exhaust memory or get a stale answer accepted. Execution, the sandbox, the checkpoint

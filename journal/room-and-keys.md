@@ -1,5 +1,7 @@
 # Room for a program, keys, and reading backwards
 
+**Current.**
+
 **The problem.** A clearing house was built as a new user would build it. Its keys had to be tuples, its leaderboard needed the key `u64::MAX - sold`, and a prefix was two whole keys. Gatehouse's event cell used 93% of the 256 KiB of code.
 
 ## Size

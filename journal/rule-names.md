@@ -1,5 +1,7 @@
 # Rules have names
 
+**Current.**
+
 **The problem.** The manual numbered its rules, page by page. A comment that cited `S5` or `H1` told the reader nothing, and 31 numbers had two meanings.
 
 **The options.** Prefixing each number with its page would end the ambiguity, but leave it opaque. Naming a rule only when its area was rewritten was tried first: after two versions, about 180 still had numbers.

@@ -1,5 +1,7 @@
 # Rules beside the code
 
+**Current.**
+
 **The problem.** Five pages of design had 197 KB, of which 155 were the statements of about 350 named rules. They restated the code, constant by constant. A newcomer could not tell the few rules that safety rests on from
 those that tune a timer, and the arguments were buried between them. One page, "Between the layers", had 74 KB on eight subjects. To keep the pages short, sentences had been made dense, and a review quoted several that nobody could read once.
 

@@ -1,6 +1,6 @@
 # The sandbox
 
-What this page says about stack depth and compiling has been replaced: see [loading modules](loading-modules.md).
+**Partly replaced:** what it says of stack depth and compiling is now [loading modules](loading-modules.md).
 
 A call is about 1.7 messages on every replica, and the whole budget for a call is about 30 µs. So entering a cell, running it and
 cleaning up had to cost about 2 µs, with the same result and the same gas on every machine, whatever the module does.

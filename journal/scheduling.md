@@ -1,5 +1,7 @@
 # Sharing a block
 
+**Partly replaced:** one average of gas for a cell is now [an estimate for each method](sharing-a-block.md), and its one inbox is now [a queue for each tenant](inbox-turns.md).
+
 **The problem.** A block is executed whole, and every reply in it waits for its end. So a fair share of the gas is not enough:
 a tenant that spins can use all that the others leave, and make each of their calls wait for a full block.
 

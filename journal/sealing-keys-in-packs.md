@@ -1,6 +1,6 @@
 # Sealing keys in packs
 
-Current. It changes where keys are stored, and keeps [their states](states-of-a-sealing-key.md).
+**Current.** It changes where keys are stored, and keeps [their states](states-of-a-sealing-key.md).
 
 ## The problem
 

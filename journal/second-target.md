@@ -1,5 +1,7 @@
 # Measuring the second target
 
+**Current.**
+
 The sale had run for a minute, on ballast that nothing read, over unlimited links of equal length. None of the second target's lines could be measured
 by the usual driver, under the usual checker. Each condition is now an option of `onsale`, and is off unless asked for, so that figures for the first target stay comparable.
 

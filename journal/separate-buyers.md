@@ -1,5 +1,7 @@
 # What a separate buyer costs
 
+**Partly replaced:** the fleet of gateways behind upstream pairs is now [worker processes](gateway-workers.md).
+
 **The problem.** `onsale --subnets 4 --scale 0.25 --buyers` should meet the launch's target on one 32-core machine, and [it collapsed at a quarter of that load](fuller-frames.md#separate-buyers) on 16 cores.
 **That row is still missed.** One machine now carries `--scale 0.1`. Waits are in ms, and are the p99 of the worst window.
 

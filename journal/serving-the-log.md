@@ -1,5 +1,7 @@
 # Serving the log
 
+**Partly replaced:** keeping batches for as long as the log is now [letting them go at a pin](growth.md).
+
 **The problem.** A review showed a power cut that stopped a subnet for good, with no liar and no damage. Groups of nodes had adopted
 snapshots in turn while checkpoints were slow, so every log had a gap above the newest checkpoint. A restart dropped the blocks below
 its own gap. They were on five disks, and nobody served them. The review's 3,200 random power cuts never reached this.

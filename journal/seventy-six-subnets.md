@@ -1,5 +1,7 @@
 # Seventy-six subnets
 
+**A record** of the runs with up to 76 subnets, and not a decision.
+
 [The run of 988 nodes](#the-run-of-988-nodes) is at the end, and missed.
 
 **The problem.** The line Growth asks that 76 subnets keep 80% of the throughput of each, with the same cores for a node. [The one attempt](earlier-benchmarks.md#988-nodes-on-separate-machines) had too few drivers.

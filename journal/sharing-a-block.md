@@ -1,5 +1,7 @@
 # Which calls a block accepts
 
+**Current.**
+
 ## Estimates by method
 
 **The problem.** A cell had one moving average of its messages' gas. The `enrol` calls that load a wallet cost hundreds of times what a buy does, and the average falls by only an eighth with each message.

@@ -1,5 +1,7 @@
 # The shell: one thread for the sockets and the core
 
+**Partly replaced:** the one thread for all sockets is now [a thread for clients](proof-thread.md) and [one loop for the links](ticks.md).
+
 **The problem.** 104 nodes share 32 cores, and 988 must idle in six. A message costs far more in system calls and
 wake-ups than in bytes, so the shell has to wake rarely and do much each time.
 

@@ -1,5 +1,7 @@
 # Signatures without AVX-512 IFMA
 
+**Current.**
+
 **The problem.** Many rented hosts lack those instructions. There a signature took 20 µs in a batch, where it takes 4 with them, and at `onsale --scale 0.6` Ed25519 had 5.9 of a machine's 32 cores.
 
 ## The roofline

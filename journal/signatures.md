@@ -1,5 +1,7 @@
 # Checking signatures
 
+**Partly replaced:** checking batches without IFMA is now [signatures on AVX2](signatures-on-avx2.md).
+
 Every replica checks every call's signature, so at 60,000 calls a second this is the largest single use of CPU. Figures
 are microseconds from `cargo bench -p tess-crypto` on a 32-core Xeon VM with AVX-512 IFMA, shared with other builds:
 the range of the medians of three runs (one of them while the machine was busy), with distinct keys and 100-byte messages.

@@ -1,5 +1,7 @@
 # One signer that safety rests on
 
+**Current.**
+
 ## The problem
 
 A reviewer forked a subnet of 13 with four liars and one plain restart, and two buyers each verified a receipt for the same number.

@@ -1,5 +1,7 @@
 # What the simulator found
 
+**Current.**
+
 `cargo xtask sim --seeds N` runs the real replica and the real client's dispatcher on a seeded clock, network and disk.
 A seed draws a setup, a few kinds of fault, and a workload. After 4 to 45 seconds of that it heals n - f nodes of each
 subnet, leaves the rest broken, and allows 30 seconds for every call to be answered. Then it reads the cells' own records

@@ -1,5 +1,7 @@
 # A skip block, so that a round needs no maker
 
+**Current.**
+
 ## The problem
 
 Seeds 807036, 1007863 and 900571 stopped finalizing for over 5 s. Every clock was fast, slow disks held a round open until all the makers had made

@@ -1,5 +1,7 @@
 # Execution falls behind
 
+**Partly replaced:** shrinking blocks when execution lags is now [a window on execution](flow-control.md).
+
 **The problem.** Consensus does not wait for execution, so nothing in it stops finalized blocks from piling up. The excess has to be
 refused before it is ordered, since afterwards it must run. The runs are in [docs/drills.md](../testing/drills/README.md).
 

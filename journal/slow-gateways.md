@@ -1,5 +1,7 @@
 # Buyers whose gateways are slow
 
+**Partly replaced:** searches and the pause for crowds are now [one way to dial](one-way-to-dial.md).
+
 **The problem.** When [a sale with separate buyers](separate-buyers.md) was short of CPU, each buyer dialled 6 to 12 times, and waits grew to over 20 s. **They are now halved, and the collapse is not gone.**
 
 All runs are `onsale --buyers --subnets 1 --nodes 4 --scale 0.06 --gateways 10 --cell-kib 1 --seconds 10` on eight cores of a busy machine. Those carry `--scale 0.045`, with 1.07 dials each and holds of 572 ms.

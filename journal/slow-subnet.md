@@ -1,5 +1,7 @@
 # A slow subnet
 
+**Partly replaced:** a lane's window of 48 slices is now [streams on credit](stream-credit.md).
+
 **The problem.** Messages for a subnet that has slowed must not pile up without end, nor hold up those for others, and none that was
 accepted may be lost. The runs are in [docs/drills.md](../testing/drills/README.md).
 

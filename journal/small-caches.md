@@ -1,5 +1,7 @@
 # A small cache and long rounds
 
+**Partly replaced:** the sweep that evicts is now [two queues](eviction.md).
+
 ## The problem
 
 State, Links and World [collapsed together](together.md), with 42 MiB of cache for 0.5 GB. We had guessed that prefetched rows were evicted before their block ran.

@@ -1,5 +1,7 @@
 # Snapshot transfer
 
+**Partly replaced:** an outline's hint is [gone](hostile-sources.md), and the fixed rate for each peer is now [one budget](bulk-budget.md).
+
 A node that is far behind, or wiped, must fetch 250 MB in well under 30 s from peers of whom four may lie, while the
 root that it wants keeps moving.
 

@@ -1,5 +1,7 @@
 # Splitting the command into libraries
 
+**Current.**
+
 **The problem.** `crates/tess` had grown from 3,000 lines to 13,900, inline tests included. It held a server, governance and moves
 between networks, beside fifty short commands. Nearly every file took clap's `Globals`, and any code with a `Session` could print. So
 no part could be read, or called from a test, without the whole command.

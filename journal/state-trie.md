@@ -1,5 +1,7 @@
 # The state trie
 
+**Current.**
+
 After signatures, this is where a replica's CPU goes: each block reads and writes thousands of rows and then needs a
 root. The aim was 2 µs a write, hashing included, and 1 µs a get. **Both were missed**: a write takes 2.4 to 3.1 and a
 get 1.4 to 1.8.

@@ -1,5 +1,7 @@
 # A sealing key is erased, missing or damaged
 
+**Partly replaced:** a file for each key is now [packs](sealing-keys-in-packs.md), and the guess about version 13's absent keys is [gone](bugs/bug-836-late-keyring.md#keys-of-version-13).
+
 A provider declines a charge whose card is still sealed, and that is for good. The keyring gave that one answer in three cases, of which only an erasure is for good (bugs 836, 842 and 1021).
 
 | Option | Why, or why not |

@@ -1,5 +1,7 @@
 # Connection storms
 
+**Partly replaced:** the rules for dialling are now [one way to dial](one-way-to-dial.md).
+
 ## The problem
 
 With two million separate buyers, some gateways that had been short of time for a moment stayed short after the faults had

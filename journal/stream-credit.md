@@ -1,5 +1,7 @@
 # Nine signatures, and streams on credit
 
+**Current.**
+
 This replaces two decisions of [streams.md](streams.md): who signs a slice, and who is sent it.
 
 **The problems.** A review found three, and 50 ms rounds made a fourth matter.

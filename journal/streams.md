@@ -1,6 +1,6 @@
 # Streams, and what they cost among 76 subnets
 
-The f + 1 signatures and the lanes on this page have since been [replaced](stream-credit.md). The maker still carries the streams.
+**Partly replaced:** the f + 1 signatures and the lanes are now [streams on credit](stream-credit.md), and many busy streams now have [carriers](carriers.md).
 
 **The problem.** Every subnet has a stream to every other, and under an even load each stream has a slice in each round.
 The first design paid for each stream in each round, however little it carried: 13 parcels packed, sent and received,

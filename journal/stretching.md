@@ -1,5 +1,7 @@
 # Fewer and cheaper rounds
 
+**Current.**
+
 ## The problem
 
 Rounds of 50 ms cut a hold's wait by a third, and made 2.3 times as many rounds. A round costs a node the same CPU however little it carries, and

@@ -1,5 +1,7 @@
 # Rounds that are notarized and not finalized
 
+**Replaced by** [the skip block](skip-block.md).
+
 ## The problem
 
 Seed 243 left three of four nodes up. They notarized eight heights in 5 s and finalized none. Two people saw it, and for both

@@ -1,5 +1,7 @@
 # Fault tests that had become looser
 
+**A record** of a review of the fault tests, and not a decision.
+
 A review of [the changed tests](changed-tests.md) found nine that demanded less than at 34bf4dbb, or ran under easier conditions.
 
 | Test | What was looser | Now |

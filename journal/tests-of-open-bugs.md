@@ -1,5 +1,7 @@
 # How open bugs are tested
 
+**Current.**
+
 **The problem.** About 45 bugs were open, and each needed a test that shows it while CI passes. Their testers had left scripts on eight libraries, with fixed ports and
 waits of a few seconds. CI runs unoptimised programs on a crowded machine, and one test that fails by chance blocks all other work.
 

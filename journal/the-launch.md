@@ -1,5 +1,7 @@
 # The launch on separate machines
 
+**A record** of the launch's runs on separate machines, up to version 13, and not a decision.
+
 ## The question
 
 Does the launch, `--scale 1`, meet the line Wait (hold 200 ms and buy 450; with chaos 300 and 650), and its first target when every user has a connection of its own (500 and 1,000; with chaos twice that)?

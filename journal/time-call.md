@@ -1,5 +1,7 @@
 # Asking the subnet for the time
 
+**Current.**
+
 **The problem.** A certificate says that a state was true, and not that it is recent. Five mechanisms guessed its age, and each had an open bug:
 
 | Who | Guessed from | Bug |

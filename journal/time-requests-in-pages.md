@@ -1,5 +1,7 @@
 # Time requests in pages
 
+**Current.**
+
 The TypeScript client took the time from sources that agreed, so enough of them could keep it in the past (bugs [463](bugs/bug-463-leavers-hide-the-newcomers.md) and [843](bugs/bug-843-stale-proof-of-absence.md)). It now makes [the time request](time-call.md).
 Two million pages share the gateways, so that must cost nothing while all is well, and little when all phones wake or a subnet stalls.
 

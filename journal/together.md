@@ -1,5 +1,7 @@
 # State, Links and World together
 
+**A record** of the runs of State, Links and World together, and not a decision.
+
 ## The question
 
 Do the lines State, Links and World hold together, on three subnets of 13 with at least 0.5 GB a node and the cache in the same ratio?

@@ -1,5 +1,7 @@
 # Three ways in which a client said something false
 
+**Partly replaced:** f + 1 replicas' say over the time is now [asking the subnet](time-call.md).
+
 Every proof that the clients accepted was true. A review found that they still drew false conclusions, in three ways.
 
 ## One outcome for two calls

@@ -1,5 +1,7 @@
 # A stored type's identity is declared
 
+**Current.**
+
 **The problem.** Two types can have one description and two meanings: `pounds::Sum` and `pence::Sum`, or two aliases of `u64`. Versions 14 and 15 *inferred* whether such a type had moved or been replaced, from
 digests of its source, hashes of its shape, and which other types had moved with it. Each repair bred the next bug: [786](bugs/bug-786-aliases-and-namesakes.md), [1700](bugs/bug-1700-a-renamed-module-was-refused.md), [1701](bugs/bug-1701-a-type-in-mod-v1-was-refused.md),
 [1702](bugs/bug-1702-an-alias-could-not-always-come-or-go.md), [1708](bugs/bug-1708-an-imported-alias-changes-unseen.md), [1820](bugs/bug-1820-an-alias-of-a-map-hid-a-changed-unit.md), [1821](bugs/bug-1821-a-successor-that-reads-alike.md) and [2072](bugs/bug-2072-an-unchanged-type-passed-for-a-successor.md).

@@ -1,5 +1,7 @@
 # Types in the state and in messages
 
+**Partly replaced:** one message's gas for a whole conversion is now [a copy over many blocks](migration.md).
+
 **The problem.** Plain `tess deploy` stored a balance of 490 as a debt, and read 500 pence as 5 or as 50,000, in eight ways (bugs [144](bugs/bug-144-decoded-by-another-module.md),
 [186](bugs/bug-186-types-change-places.md), [187](bugs/bug-187-leftover-upgrade-handlers.md) and [218](bugs/bug-218-deploys-changed-meanings.md)). Each earlier fix had the client guess better, from more modules, what the bytes meant.
 At 34bf4dbb, where that design can be read, it compared three descriptions and searched the histories of all the tenant's cells. It still needed `--force` to remove a timer that was never set.

@@ -1,5 +1,7 @@
 # Finality on the votes of all n
 
+**Current.**
+
 **The problem.** Since [bug 28](bugs/bug-28-later-liar.md), a block was final only after a third vote. That cost every call a trip, a buy three, and every round a broadcast, a signature and a quorum's check.
 
 ## Why all n votes to finalize are enough

@@ -1,5 +1,7 @@
 # How a verdict says that earlier steps stand
 
+**Current.**
+
 A failure undoes one step of a call, but every client took it to mean that nothing had changed (bugs [777](bugs/bug-777-half-a-deal.md) and [828](bugs/bug-828-bridge-said-422.md)).
 An answer handler always follows a step that has committed, so the replicas know the difference without tracking anything.
 

@@ -1,5 +1,7 @@
 # Finding a test that failed once
 
+**A record** of a search for a test that failed once, and not a decision.
+
 **The problem.** CI refused 0452a025, which had passed the same steps minutes before. Only the end of its output was kept. That named the step, `networks`, but none of its 383 tests.
 
 | Tried | Result |

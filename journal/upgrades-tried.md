@@ -1,5 +1,7 @@
 # An outsider tries upgrades, migrations and exports
 
+**A record** of an outsider's trial of upgrades and exports, and not a decision.
+
 A deploy must never change what stored bytes mean. A tester who wrote none of the code read it, and then tried to get a wrong value or lose a row with the `tess` of 95ed8962. Each attempt ran once, on one node unless it says otherwise.
 This follows [the last retest](promise-check.md#a-retest-of-bugs-257-to-261-272-and-273).
 

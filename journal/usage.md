@@ -1,5 +1,7 @@
 # Usage and diagnosis
 
+**Current.**
+
 **The problem.** A reviewer ran a tenant that used nearly all of a subnet's gas. All eight "busiest" cells were its neighbour's, since they were ranked by messages, and the runbook said to throttle that neighbour (bug 370).
 None of 75 series named a tenant, and no command showed what one had used. A panic behind a forward reached the client as a refusal, and since [bug 316](bugs/bug-316-a-panic-left-no-trace.md) it was in the log of one cell among thousands.
 

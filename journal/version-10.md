@@ -1,5 +1,7 @@
 # Version 10 against version 9
 
+**A record** of version 10's runs, and not a decision.
+
 Version 10 set out to halve the sale's CPU, to shorten its waits, and to carry the whole launch on one subnet. On one machine its waits are
 shorter, and it answered every event of two overloaded sales where version 9 left over 120,000 unanswered. **It does not use less CPU, and
 it met none of the new goals that were measured.** No sale that ended broke a promise or had a node crash.

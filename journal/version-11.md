@@ -1,5 +1,7 @@
 # Version 11 against version 9
 
+**A record** of version 11's runs, and not a decision.
+
 34bf4dbb and 65f96082 ran in turn on a 32-core EPYC VM without AVX-512 IFMA, which did nothing else. The sale is `--subnets 4 --scale 0.25 --seconds 20`, on the seeds 93101 to 93103, with the quick profile's settings.
 
 | | 34bf4dbb | 65f96082 | Ratio of medians | Aim |

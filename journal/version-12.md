@@ -1,5 +1,7 @@
 # Version 12 against version 9
 
+**A record** of version 12's runs, and not a decision.
+
 **The question.** Does the sale need half of 34bf4dbb's CPU, with holds of 200 ms and buys of 450? It does not.
 
 `onsale --subnets 4 --scale 0.25 --seconds 20` ran in turn, on a separate 32-core EPYC VM without IFMA, with the quick profile's settings and the seeds 94201 to 94203. The host withheld at most 3 core-seconds from a run.

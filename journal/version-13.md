@@ -1,5 +1,7 @@
 # Version 13 against version 9, the first version and etcd
 
+**A record** of version 13's runs, and not a decision.
+
 **The question.** Does the sale meet the lines Wait and Cost on one machine, with half of 34bf4dbb's CPU? It does not.
 
 efe6604d ran in turn with the older builds, on a separate 32-core EPYC VM without IFMA. All had the quick profile's settings, and the seeds 61101 to 61103.

@@ -1,5 +1,7 @@
 # What version 14's fixes cost
 
+**A record** of version 14's runs, and not a decision.
+
 **The question.** [Bug 700](bugs/bug-700-replay-reverses-a-call.md) adds a sync to each round and each call. What do buyers see of it, and of the other fixes?
 
 7789a83c and cff64834 ran in turn, three times each, on a separate 32-core EPYC VM, with the quick profile: `onsale --subnets 4 --scale 0.25 --seed 61101`.

@@ -1,5 +1,7 @@
 # What version 15's fixes cost
 
+**A record** of version 15's runs, and not a decision.
+
 **The question.** Nodes now give freed memory back sooner, copy prefetched leaves, and pace their streams. What do buyers see of that?
 
 0c651ef2 and d47af824 ran in turn, three times each, on a separate 32-core EPYC VM, with the quick profile: `onsale --subnets 4 --scale 0.25 --seconds 15 --seed 61101`.

@@ -1,5 +1,7 @@
 # What version 16 costs
 
+**A record** of version 16's runs, and not a decision.
+
 **The question.** Version 16's fixes touch the sale's path. Each slice has 17 more bytes and each chunk of outcomes 41, a pool may ask for the time, and the log marks each segment. Does the sale notice?
 
 **Method.** 7d094140 and 70609afd ran in turn, three times each, on a quiet 32-core EPYC VM with a yardstick of 36 to 41 µs, with the quick profile:

@@ -1,5 +1,7 @@
 # Versions, and stopping for an upgrade
 
+**Partly replaced:** a halt time as the only way to upgrade is now [the handover](handover.md).
+
 ## The problem
 
 A reviewer rolled four nodes from one commit to another that had changed the beacon. The subnet halted, and no log had a

@@ -1,5 +1,7 @@
 # Watching a stream
 
+**Current.**
+
 **The problem.** Only a node about to make a block asked for slices. After a liar's empty block, with another liar next, no honest
 node knew that the stream held anything, and the subnet slept for 1.5 s at a time. A review measured a p99 of 15 s. It also found
 that four times as many slices were sent as blocks took, and nine times when the source was overloaded.

@@ -1,5 +1,7 @@
 # Running cells side by side
 
+**Partly replaced:** rayon's pool is now [our own](call-cost.md).
+
 ## The problem
 
 One thread ran every cell, at 9 to 12 µs and 26,500 gas a call. A block's gas thus held 5,600 calls, and the line One show needs 150,000 a second.

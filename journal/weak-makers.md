@@ -1,5 +1,7 @@
 # Weak makers
 
+**Replaced by** [ranking](ranking.md).
+
 With four of thirteen nodes down, the beacon gives rank 0 to a dead one in 31% of rounds, and ranks 0 and 1 in 8%. Each
 costs a rank delay, so the tail of the waits is made of these rounds. A maker that is slow or mute costs as much.
 

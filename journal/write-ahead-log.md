@@ -1,5 +1,7 @@
 # The write-ahead log
 
+**Current.**
+
 A vote is synced before it is sent, so a sync is on the path of every round, and 104 nodes may share one disk.
 
 ## Append, or write into a file that exists?

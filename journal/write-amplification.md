@@ -1,6 +1,6 @@
 # What a small change writes
 
-[Pages and twigs](pages-and-twigs.md) have since replaced the layout that this page describes.
+**Partly replaced:** the layout and its cleaning are now [pages and twigs](pages-and-twigs.md). Buckets are still packed.
 
 ## The problem
 
