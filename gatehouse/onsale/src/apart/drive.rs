@@ -19,6 +19,8 @@ use crate::{Report, Script, Shop};
 const HOSTS_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the first driver waits for the others once it is at rest, and again after its final reads. All the machines stand idle meanwhile.
 const STRAGGLERS_WITHIN: Duration = Duration::from_secs(60);
+/// How long the sale waits for a node that the layout has left behind.
+const CURRENT_WITHIN: Duration = Duration::from_secs(180);
 /// From when all are ready until the sale opens. The nodes finish what the layout left them to do, and the drivers connect.
 const SETTLING: Duration = Duration::from_secs(8);
 
@@ -53,6 +55,11 @@ pub fn drive(
         let began = Instant::now();
         shop.lay_out(progress)?;
         note("its subnets are laid out");
+        for node in shop.wait_until_current(CURRENT_WITHIN, progress)? {
+            eprintln!(
+                "warning: node {node} lacks some of the layout, and so begins the sale as a faulty one"
+            );
+        }
         barrier.wait().context("the world was not laid out")?;
         if part.leads() {
             shop.add_costly_cells(&plan.terms.faults)?;

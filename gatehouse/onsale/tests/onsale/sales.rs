@@ -1,10 +1,13 @@
 //! Whole sales on real nodes. No wait is judged here.
 
+use std::time::Duration;
+
 use gatehouse_onsale::record::{Entry, Verdict};
 use gatehouse_onsale::shop::Request;
 use gatehouse_onsale::trace::{Kind, Op, Trace, World};
 use gatehouse_onsale::{Progress, Record, Report, Schedule, Script, Shop, Stage, Standard, conclude, sale};
 use tess_client::{Client, ConnectionPool};
+use tess_cluster::Fault;
 use tess_crypto::SecretKey;
 use tess_protocol::manager::Quotas;
 
@@ -60,6 +63,26 @@ fn a_short_standard_sale_keeps_every_promise_through_crashes_and_bots() {
     assert!(report.ops[&Kind::Buy].succeeded > 0 && report.ops[&Kind::Buy].refused > 0, "{report}");
     assert!(report.bot_calls_run > 0);
     assert_eq!(report.catch_ups.iter().filter(|catch_up| catch_up.seconds.is_some()).count(), 2, "{report}");
+}
+
+#[test]
+fn a_node_that_lacks_some_of_the_layout_is_waited_for() {
+    let out = tempfile::tempdir().unwrap();
+    let script = Script::prepare(trace(World { subnets: 1, nodes: 4, ..VILLAGE }, ""), out.path()).unwrap();
+    let stage =
+        Stage::set(&script, Stage::cluster_options(&script).unwrap(), out.path(), Progress::Hidden).unwrap();
+    let node = stage.cluster.running()[3];
+    let strike = |fault| stage.cluster.apply(node.subnet, [node.index].into_iter().collect(), fault).unwrap();
+    let late =
+        |seconds| stage.shop.wait_until_current(Duration::from_secs(seconds), Progress::Hidden).unwrap();
+    strike(Fault::Kill);
+    stage.cluster.settle();
+    stage.shop.change_quotas(stage.shop.quotas()).unwrap();
+    assert!(late(1).contains(&node));
+
+    strike(Fault::Start);
+
+    assert_eq!(late(120), []);
 }
 
 #[test]
