@@ -700,5 +700,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3301 | [freeing a pin held up a block every 5 s](bug-3301-freeing-a-pin-held-up-a-block.md) |
 | 3360 | [a client's clock began late](bug-3360-a-clients-clock-began-late.md) |
 | 3440 | [a subnet that split raised no alarm](bug-3440-a-split-without-an-alarm.md) |
+| 3520 | [one block's use of a row ended the later blocks' reservations of it](bug-3520-a-use-ended-later-reservations.md) |
+| 3521 | [spills filled the index with dead twigs](bug-3521-spills-filled-the-index-with-dead-twigs.md) |
 | 3540 to 3543 | [what a gateway's workers did badly](bug-3540-one-worker-took-its-gateway-with-it.md) |
 | 3544 | [requests wait behind a crowd that leaves](bug-3544-requests-wait-behind-a-crowd-that-leaves.md) (open) |

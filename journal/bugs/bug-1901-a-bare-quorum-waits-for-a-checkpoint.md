@@ -58,4 +58,15 @@ It goes by the heights that they have executed. The longest waits are now 3.2, 3
 
 **Limit.** By calculation, a disk that stays slower than one block in about 3 s uses the overdraft up, and then stops a bare quorum as before. A cure for that must make blocks write less, and not only run them later.
 
+**A quarter was too little for a small cache.** [Bug 3521](bug-3521-spills-filled-the-index-with-dead-twigs.md)'s fix moved the phase again, and parts of 3 s waited 6.7 s. A trace of the parts showed that a checkpoint's last part, or an old pin's spill, can free next to nothing.
+The node then gained 3.3 MB between two writes that did, against an overdraft of 2 MiB. So the overdraft is now 64 MiB, within a quarter and a half of the budget. That changes nothing from 256 MiB up. The longest waits, in seconds:
+
+| A part takes | 2.6 s | 2.8 | 3 | 3.3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| Before that fix | 3.5 | 3.5 | 3.4 | 3.2 | 3.5 | 3.5 |
+| With it | 3.4 | 6.3 | 6.7 | 3.5 | 3.3 | 3.2 |
+| No spill of old versions while the state is full | 3.4 | 6.3 | 6.7 | 3.5 | 3.3 | 3.2 |
+| Parts of twice the size while it is full | 3.5 | 3.5 | 5.0 | 3.3 | 10.0 | 3.2 |
+| **An overdraft of half the budget** | 3.4 | 3.2 | 3.4 | 3.5 | 3.3 | 3.2 |
+
 **Tests.** `a_bare_quorum_certifies_every_5_s_while_one_nodes_writes_outrun_its_disk` and the tests of other speeds beside it. `a_bare_quorum_with_a_slow_node_certifies_every_5_s` is their control.

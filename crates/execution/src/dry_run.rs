@@ -72,20 +72,32 @@ struct DryHost {
 }
 
 impl DryRun {
-    pub fn of_calls(version: Version, time: Time, calls: impl IntoIterator<Item = SignedCall>) -> Self {
-        Self::new(version, time, calls.into_iter().map(Step::Call).collect())
+    /// The `clock` has the height of the block that the rows are for.
+    pub fn of_calls(
+        version: Version,
+        clock: (Time, Height),
+        calls: impl IntoIterator<Item = SignedCall>,
+    ) -> Self {
+        Self::new(version, clock, calls.into_iter().map(Step::Call).collect())
     }
 
     /// For calls and answers from another subnet.
-    pub fn of_messages(version: Version, time: Time, messages: Vec<Message>) -> Self {
-        Self::new(version, time, messages.into_iter().map(Step::Message).collect())
+    pub fn of_messages(version: Version, clock: (Time, Height), messages: Vec<Message>) -> Self {
+        Self::new(version, clock, messages.into_iter().map(Step::Message).collect())
     }
 
-    fn new(version: Version, time: Time, steps: VecDeque<Step>) -> Self {
-        let (clock, gas_left) = ((time, Height(version.height() + 1)), CALL_GAS * steps.len() as u64);
+    fn new(version: Version, clock: (Time, Height), steps: VecDeque<Step>) -> Self {
+        let gas_left = CALL_GAS * steps.len() as u64;
         let (changes, sent, found, key) = Default::default();
         let host = steps.front().map(|step| {
-            Box::new(DryHost { rows: Rows::new(version), cell: step.cell(), changes, sent, found, key })
+            Box::new(DryHost {
+                rows: Rows::new(version, clock.1),
+                cell: step.cell(),
+                changes,
+                sent,
+                found,
+                key,
+            })
         });
         Self { host, steps, clock, gas_left, has_begun: false }
     }
@@ -307,9 +319,10 @@ impl Host for Box<DryHost> {
 impl DryHost {
     /// A write needs the row's leaf too.
     fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        let length = value.as_ref().map(Vec::len);
         if self.changes.insert(key.into(), value).is_none() {
             self.set_key(key);
-            self.rows.load(&self.key);
+            self.rows.load_for_write(&self.key, length);
         }
     }
 

@@ -5,6 +5,7 @@ use crate::eviction::Evictable;
 use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf, entry_bytes, split_run};
 use crate::position::{Position, Span};
 use crate::slots::{Body, Branch, Content, NodeId};
+use crate::store::Stored;
 use crate::trie::{Root, Trie};
 use crate::walk::{Step, Walk};
 use crate::{Entry, Error};
@@ -55,7 +56,7 @@ impl Trie {
         let new = if length <= BUCKET_BYTES_MAX {
             let leaf = OwnedLeaf::spliced(before, entry, after);
             let new = self.add_leaf(leaf);
-            self.nodes.slots.nodes().mark(new, self.nodes.slots.mark_of_successor(id));
+            self.nodes.slots.nodes().mark(new, self.nodes.slots.mark_of_successor(id, self.nodes.newest));
             new
         } else {
             let (before, after) = (before.to_vec(), after.to_vec());
@@ -164,8 +165,7 @@ impl Trie {
         // A large neighbour is not read from disk only to learn that it is large.
         let is_large = |id| match self.nodes.body(id) {
             _ if !self.nodes.is_leaf(id) => true,
-            Body::Cold => (self.nodes.slots.nodes().stored(id).and_then(|stored| stored.place()))
-                .is_some_and(|place| place.length() > 2 * BUCKET_BYTES_MAX),
+            Body::Cold => self.nodes.slots.nodes().stored(id).is_some_and(|it| !may_be_small(&it)),
             _ => false,
         };
         if pair.into_iter().any(is_large) {
@@ -197,6 +197,11 @@ impl Trie {
         *root = Some(new);
         self.nodes.path_top = self.nodes.path_top.and(*root);
     }
+}
+
+/// Whether a leaf on the disk may be a bucket, judging by the length of its record.
+pub(crate) fn may_be_small(leaf: &Stored) -> bool {
+    leaf.place().is_none_or(|place| place.length() <= 2 * BUCKET_BYTES_MAX)
 }
 
 /// The trie of the entries of one overfull bucket, which are few enough to recurse on.

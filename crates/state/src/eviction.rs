@@ -42,8 +42,8 @@ const EVICTION_STEPS: usize = 4;
 const INNER_LEVELS_MAX: usize = 128;
 /// The nodes in a queue have left the processor's cache, so they are asked for so many ahead.
 const LOOKAHEAD: usize = 16;
-/// A reservation that no block has used lapses after so many versions.
-const RESERVED_VERSIONS: u8 = 16;
+/// A reservation is for a block that is at most so many versions ahead.
+pub(crate) const RESERVED_VERSIONS: u8 = 16;
 /// Nobody pays for reservations, so all are void while they may be keeping memory this far over the budget.
 pub(crate) const RESERVED_BYTES_MAX: usize = 128 << 20;
 
@@ -57,8 +57,8 @@ impl Mark {
     pub(crate) const USED: Self = Self(1);
     const RESERVED: u8 = 0x80;
 
-    /// It was prefetched from this version, for a block that has yet to run. However small the cache, it stays until then.
-    pub(crate) fn reserved_at(version: VersionNumber) -> Self {
+    /// It was prefetched for the block that will make this version. However small the cache, it stays until that has used it.
+    pub(crate) fn reserved_for(version: VersionNumber) -> Self {
         Self(Self::RESERVED | version as u8)
     }
 
@@ -66,8 +66,17 @@ impl Mark {
         self.0 >= Self::RESERVED
     }
 
-    pub(crate) fn holds_at(self, newest: VersionNumber) -> bool {
-        self.is_reservation() && (newest as u8).wrapping_sub(self.0) % Self::RESERVED < RESERVED_VERSIONS
+    /// Whether it is a reservation for a block after this version.
+    #[inline]
+    pub(crate) fn outlasts(self, version: VersionNumber) -> bool {
+        self.is_reservation()
+            && self.0.wrapping_sub(version as u8).wrapping_sub(1) % Self::RESERVED < RESERVED_VERSIONS
+    }
+
+    /// Whether it stays when a reader comes with this mark. Only a later reservation replaces one.
+    #[inline]
+    pub(crate) fn outranks(self, new: Self) -> bool {
+        self == new || if new.is_reservation() { self.outlasts(new.0.into()) } else { self != Self::NONE }
     }
 }
 

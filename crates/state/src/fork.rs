@@ -59,6 +59,7 @@ impl State {
         let mut forks = Vec::from_iter(idle.drain(..=count));
         for Self { trie, working, failure, .. } in &mut forks {
             trie.nodes.writer = WriterId::new(*wave, trie.nodes.writer.index());
+            trie.nodes.newest = nodes.newest;
             (trie.nodes.path_top, *working, *failure) = (None, self.working, self.failure.clone());
         }
         let owner = Arc::new(Mutex::new(std::mem::replace(self, forks.remove(0))));

@@ -1,16 +1,18 @@
 //! Reading rows of a version one at a time.
 
+use crate::edit::may_be_small;
 use crate::leaf::Leaf;
 use crate::version::Keep;
-use crate::view::View;
+use crate::view::{SeenId, View};
 use crate::walk::Walk;
-use crate::{Entry, Error, Version};
+use crate::{Entry, Error, Version, VersionNumber};
 
 /// Reads a version as a [`crate::State`] reads its working copy: a read that fails finds nothing, and fails the state.
 ///
-/// It is for prefetching. Each row that it reads stays in memory until the working copy has used it, or a few versions have passed.
+/// It is for prefetching. Each row that it reads stays in memory until the block that it was read for has used it, or has passed.
 pub struct Reader {
     version: Version,
+    block: VersionNumber,
     last: LastRead,
     has_missed: bool,
 }
@@ -37,8 +39,9 @@ impl LastRead {
 }
 
 impl Reader {
-    pub fn new(version: Version) -> Self {
-        Self { version, last: LastRead::default(), has_missed: false }
+    /// It reads for the block that will make the version `block`, which is one of the next 16.
+    pub fn new(version: Version, block: VersionNumber) -> Self {
+        Self { version, block, last: LastRead::default(), has_missed: false }
     }
 
     pub fn version(&self) -> &Version {
@@ -48,7 +51,7 @@ impl Reader {
     pub fn get(&mut self, key: &[u8]) -> Option<&[u8]> {
         let copy = |leaf: Leaf, levels| self.last.set(leaf.get(key).map(|it| (&[][..], it)), levels);
         self.has_missed = false;
-        if self.version.reserve_warm_leaf(key, copy).is_none() {
+        if self.version.reserve_warm_leaf(key, self.block, copy).is_none() {
             self.find(|view, last| {
                 last.levels = view.skip_towards(key);
                 let leaf = view.descend(View::ROOT, key)?;
@@ -80,6 +83,17 @@ impl Reader {
         self.found()
     }
 
+    /// Reads the leaf beside that of `key`, with which it would be merged if it shrank. It finds nothing.
+    pub fn load_sibling(&mut self, key: &[u8]) {
+        self.find(|view, _| {
+            view.descend(View::ROOT, key)?;
+            let may_merge =
+                |id: &SeenId| view.is_leaf(*id) && view.stored(*id).is_none_or(|it| may_be_small(&it));
+            let sibling = view.path().last().map(|step| step.sibling()).filter(may_merge);
+            sibling.map_or(Ok(()), |id| view.open(id).map(drop))
+        });
+    }
+
     /// What the last read returned. After a [`Reader::get`] the key is empty.
     pub fn found(&self) -> Option<Entry<'_>> {
         self.last.is_found.then_some((&self.last.key, &self.last.value))
@@ -105,6 +119,6 @@ impl Reader {
         let last = &mut self.last;
         let counted = |view: &mut View| find(view, last).inspect(|()| last.records += view.reads());
         self.has_missed =
-            matches!(self.version.read(Keep::UntilWritten, counted), Some(Err(Error::NotInMemory)));
+            matches!(self.version.read(Keep::ForBlock(self.block), counted), Some(Err(Error::NotInMemory)));
     }
 }

@@ -44,9 +44,9 @@ use crate::arena::Accounts;
 use crate::eviction::Mark;
 use crate::fork::WriterId;
 use crate::leaf::{Leaf, OwnedLeaf};
-use crate::lock;
 use crate::position::Position;
 use crate::store::{Place, Stored, Twig, TwigRange};
+use crate::{VersionNumber, lock};
 
 /// The kinds of [`Slot::shape`]. The bits below them have a branch's position or a leaf's length.
 const VACANT: u32 = 0;
@@ -303,16 +303,16 @@ impl<'a> Nodes<'a> {
         prefetch_index(std::slice::from_ref(self.0.storage(id)), 0);
     }
 
-    /// For a writer. It ends a reservation.
+    /// For the writer of the version after `newest`. It ends a reservation, unless that is for a later block.
     #[inline]
-    pub(crate) fn mark_used(self, id: NodeId) {
-        self.mark_unless(id, Mark::USED, |old| old == Mark::USED);
+    pub(crate) fn mark_used(self, id: NodeId, newest: VersionNumber) {
+        self.mark_unless(id, Mark::USED, |old| old == Mark::USED || old.outlasts(newest + 1));
     }
 
-    /// For a reader. Only a later reservation replaces one.
+    /// For a reader.
     #[inline]
     pub(crate) fn mark(self, id: NodeId, mark: Mark) {
-        self.mark_unless(id, mark, |old| old == mark || (old != Mark::NONE && !mark.is_reservation()));
+        self.mark_unless(id, mark, |old| old.outranks(mark));
     }
 
     /// A needless store would take the cache line away from every other reader.

@@ -153,9 +153,14 @@ impl Version {
         }
     }
 
-    /// Goes down to `key` without a [`View`], and reserves its leaf. Returns what `visit` makes of that and the levels above it, or
+    /// Goes down to `key` without a [`View`], and reserves its leaf for `block`. Returns what `visit` makes of that and the levels above it, or
     /// `None` if the way is not all in memory.
-    pub(crate) fn reserve_warm_leaf<T>(&self, key: &[u8], visit: impl FnOnce(Leaf, u64) -> T) -> Option<T> {
+    pub(crate) fn reserve_warm_leaf<T>(
+        &self,
+        key: &[u8],
+        block: VersionNumber,
+        visit: impl FnOnce(Leaf, u64) -> T,
+    ) -> Option<T> {
         let (pin, mut id, mut levels) = (self.pin(), self.0.top?, 0);
         loop {
             match pin.nodes().body(id) {
@@ -165,7 +170,7 @@ impl Version {
                 Body::Leaf(leaf) => {
                     TrieWork::Lookup.count(1);
                     leaf.prefetch();
-                    pin.nodes().mark(id, Mark::reserved_at(self.height()));
+                    pin.nodes().mark(id, Mark::reserved_for(block));
                     return Some(visit(leaf, levels));
                 }
                 _ => return None,
@@ -183,7 +188,7 @@ impl Version {
         let mark = match keep {
             Keep::Branches => Mark::NONE,
             Keep::All => Mark::USED,
-            Keep::UntilWritten => Mark::reserved_at(self.height()),
+            Keep::ForBlock(block) => Mark::reserved_for(block),
         };
         loop {
             let pin = table.pin();
@@ -245,8 +250,8 @@ impl Version {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Keep {
     All,
-    /// All, and its leaves are reserved for the block that is about to use them.
-    UntilWritten,
+    /// All, and its leaves are reserved for the block that will make this version.
+    ForBlock(VersionNumber),
     /// A snapshot reads each leaf once, so its leaves would only push others out of memory.
     Branches,
 }

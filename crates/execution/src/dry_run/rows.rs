@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use tess_protocol::Height;
 use tess_protocol::keys::KeyRange;
 use tess_state::{Entry, PathPrefetcher, Reader, Version};
 
@@ -18,6 +19,7 @@ const USUAL_BYTES: usize = 8 << 10;
 enum Lookup {
     Get(Vec<u8>),
     Seek(KeyRange),
+    Sibling(Vec<u8>),
 }
 
 /// A lookup that needs the disk finds nothing, and is noted until [`Rows::retry`] has got through it.
@@ -50,9 +52,9 @@ enum Found {
 }
 
 impl Rows {
-    pub(super) fn new(version: Version) -> Self {
+    pub(super) fn new(version: Version, block: Height) -> Self {
         Self {
-            reader: Reader::new(version),
+            reader: Reader::new(version, block.0),
             missed: Vec::new(),
             kept: HashTable::with_capacity(USUAL_ROWS),
             hasher: RandomState::default(),
@@ -80,6 +82,23 @@ impl Rows {
     /// For a row whose value nobody needs yet.
     pub(super) fn load(&mut self, key: &[u8]) {
         self.find(key);
+    }
+
+    /// For a row that gets a value of this length, or none. A leaf that shrinks may be merged with its sibling, so that is needed too.
+    pub(super) fn load_for_write(&mut self, key: &[u8], length: Option<usize>) {
+        let old_length = match self.find(key) {
+            Found::Kept(value) => value.map(|value| value.len()),
+            Found::WithReader => self.reader.found().map(|(_, value)| value.len()),
+            Found::Missed => Some(0),
+        };
+        if old_length > length {
+            self.load_sibling(key);
+        }
+    }
+
+    fn load_sibling(&mut self, key: &[u8]) {
+        self.reader.load_sibling(key);
+        self.missed.extend(self.reader.has_missed().then(|| Lookup::Sibling(key.into())));
     }
 
     fn find(&mut self, key: &[u8]) -> Found {
@@ -122,13 +141,15 @@ impl Rows {
         let missed = std::mem::take(&mut self.missed);
         self.version().prefetch(prefetcher, |prefetcher| {
             for lookup in &missed {
-                let (Lookup::Get(key) | Lookup::Seek(KeyRange { start: key, .. })) = lookup;
+                let (Lookup::Get(key) | Lookup::Sibling(key) | Lookup::Seek(KeyRange { start: key, .. })) =
+                    lookup;
                 prefetcher.expect([key]);
             }
         });
         for lookup in missed {
             match lookup {
                 Lookup::Get(key) => self.load(&key),
+                Lookup::Sibling(key) => self.load_sibling(&key),
                 Lookup::Seek(range) => _ = self.seek(&range),
             }
         }

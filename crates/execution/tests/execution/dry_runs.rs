@@ -5,7 +5,7 @@ use std::sync::Arc;
 use probe::Op;
 use tess_disk::{Deferred, MemoryDisk};
 use tess_execution::{DryRun, DryRunner};
-use tess_protocol::{CellId, SignedCall, Verdict};
+use tess_protocol::{CellId, Height, SignedCall, Time, Verdict};
 use tess_state::{Progress, State, Version};
 
 use crate::net::*;
@@ -42,9 +42,11 @@ fn cold_cells() -> (Net, [CellId; 2]) {
 }
 
 /// Runs it to its end as a node would, and returns how many records it has read.
-fn load(net: &Net, begin: impl FnOnce(Version) -> DryRun) -> u64 {
+fn load(net: &Net, begin: impl FnOnce(Version, (Time, Height)) -> DryRun) -> u64 {
     let (host, reads, mut runner) = (&net.subnets[0], Arc::<Deferred>::default(), DryRunner::default());
-    let mut run = begin(host.state.version(host.summary.block.height.0).unwrap().deferring(reads.clone()));
+    let height = host.summary.block.height;
+    let mut run =
+        begin(host.state.version(height.0).unwrap().deferring(reads.clone()), (net.now, height.next()));
     for _ in 0..12 {
         if runner.advance(&mut run) {
             return run.records_read();
@@ -57,7 +59,7 @@ fn load(net: &Net, begin: impl FnOnce(Version) -> DryRun) -> u64 {
 }
 
 fn dry_run(net: &Net, calls: &[SignedCall]) -> u64 {
-    load(net, |version| DryRun::of_calls(version, net.now, calls.to_vec()))
+    load(net, |version, clock| DryRun::of_calls(version, clock, calls.to_vec()))
 }
 
 /// The twin, which has everything in memory, checks that the block's result is the same.
@@ -118,7 +120,7 @@ fn a_dry_run_loads_the_rows_of_another_subnets_calls_and_answers() {
         let messages = tess_routing::messages_in(&block.batches[0].parcels()[0], called.subnet);
         assert_eq!(messages.len(), 80);
         if is_dry_run {
-            load(&net, |version| DryRun::of_messages(version, net.now, messages));
+            load(&net, |version, clock| DryRun::of_messages(version, clock, messages));
         }
 
         let before = host.state.records_waited_for();

@@ -26,8 +26,9 @@
 //! heights beyond it. So it stays within the 12 heights of `serve.current`, however quick the rounds are.
 //!
 //! **`flow.overdraft`.** A node that `flow.checkpoint` has stopped executes one more block 2 s after its
-//! last, unless n - f nodes have executed beyond it. It does so until it has passed its limits by a quarter
-//! of its memory budget. So a bare quorum goes on certifying through a slow write.
+//! last, unless n - f nodes have executed beyond it. It does so until it has passed its limits by 64 MiB,
+//! but at least a quarter of its memory budget and at most half. So a bare quorum goes on certifying through a
+//! slow write.
 //!
 //! **`flow.log`.** A node whose disk hangs casts no vote, but it could follow the others, and all their
 //! batches would wait in memory for its log. So while more than a quarter of its memory budget waits, or

@@ -18,12 +18,12 @@
 //! make it lose.
 //!
 //! **`snapshot.cold`.** Suppose that the state is larger than the memory budget, and that blocks read a
-//! record for each 80,000 of their gas. Fetching what they have changed then takes as many reads as executing
-//! them. So such a node fetches only when it is over 20 s behind, and has replayed for 10 s or more at under
-//! 1.5 times the subnet's speed. The replay then pauses for half of the gap, up to a minute.
+//! record for each 80,000 of their gas. If they also rewrite what they read, fetching their changes takes as
+//! long as executing them, up to the time of a whole copy. So a node whose blocks come fetches only if that
+//! halves the gap: when it is over 20 s and two whole copies behind. A copy is taken to go at 30 MB/s, or to
+//! last as long as the node's last download if that is longer.
 //!
-//! This does not apply if blocks do not come for a second after the node has found itself behind, or if f + 1
-//! peers are stalled.
+//! If the blocks only read, it replays a gap of up to 20 s, unless f + 1 peers are stalled.
 //!
 //! **`snapshot.gains`.** A node that has adopted a snapshot has kept the blocks after it, and a further
 //! download shares the state worker with their replay. So it gives that download up once it has taken 2 s,
@@ -51,7 +51,7 @@ use crate::PeerMessage;
 use crate::blocks::block_store::BlockStore;
 use crate::blocks::flow_control::FlowControl;
 use crate::certification::certifier::{Certifier, UNCERTIFIED_MAX};
-use crate::job::StateTask;
+use crate::job::{DiskUse, StateTask};
 use crate::outbox::Outbox;
 use crate::recovery::ancestry::AncestryCheck;
 use crate::recovery::old_states::{OFFERS_MAX, PIN_SPAN, PINS_MAX};
@@ -71,10 +71,8 @@ const REPLAY_GAS_MAX: u64 = 2_000_000_000;
 const URGENT_REPLAY_GAS_MAX: u64 = 1_000_000_000;
 /// Rule `snapshot.when`. A replay pauses for a download for at most this long, since its cost is only an estimate.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
-/// Rule `snapshot.cold`. A replay begins with empty caches, so its speed is known only after this long.
-const REPLAY_TRIAL: Duration = Duration::from_secs(10);
-/// The longest pause of a replay that is too slow then.
-const COLD_PAUSE_MAX: Duration = Duration::from_secs(60);
+/// Rule `snapshot.cold`. About how fast a cold state is copied, over a link of 300 Mbit/s.
+const COPY_BYTES_PER_MS: u64 = 30_000;
 /// Peers need not keep blocks that are older than this.
 const HISTORY: Duration = PIN_SPAN.saturating_mul(PINS_MAX as u32 + 1);
 
@@ -107,12 +105,12 @@ pub(crate) struct CatchUp {
     target_lead: Duration,
     /// The same in heights.
     target_heights: u64,
-    /// Rule `snapshot.gains`. Whether a snapshot has been adopted since the replica was last current. It has kept the blocks after that.
-    has_fetched: bool,
-    /// Rule `snapshot.cold`. Whether blocks are costly for the rows that they read from the disk.
-    pub(crate) is_disk_bound: bool,
-    /// When the replica found itself behind or adopted a state, and the time of its state then.
-    replay_began: Option<(Time, Time)>,
+    /// Rule `snapshot.gains`. How long the download took, if a snapshot has been adopted since the replica was last current. It has
+    /// kept the blocks after that.
+    fetched_in: Option<Duration>,
+    pub(crate) disk_use: DiskUse,
+    /// Whether the replica has found itself behind since it was last current, or adopted a state.
+    is_replaying: bool,
     /// Rule `snapshot.when`. Once execution has won a race, only a snapshot that is further ahead than this is worth fetching.
     lead_min: Option<Duration>,
     /// Rule `snapshot.when`. When the replay's pause began, and its length. There is only one until a state is adopted or the replica is
@@ -150,9 +148,9 @@ impl CatchUp {
             fetching_since: now,
             target_lead: Duration::ZERO,
             target_heights: 0,
-            has_fetched: false,
-            is_disk_bound: false,
-            replay_began: None,
+            fetched_in: None,
+            disk_use: DiskUse::Little,
+            is_replaying: false,
             lead_min: None,
             pause: None,
             needed: None,
@@ -191,8 +189,8 @@ impl CatchUp {
     }
 
     /// The replica has adopted a state, by whatever means.
-    pub(crate) fn finished(&mut self, is_snapshot: bool) {
-        (self.has_fetched, self.replay_began) = (is_snapshot, None);
+    pub(crate) fn finished(&mut self, now: Time, is_snapshot: bool) {
+        (self.fetched_in, self.is_replaying) = (is_snapshot.then(|| now.since(self.fetching_since)), false);
         (self.target, self.chosen, self.pause, self.needed) = (None, None, None, None);
         // A later snapshot may be worth fetching too, so the offers are looked at again at once.
         self.ask_at = self.ask_at - OFFER_INTERVAL;
@@ -212,14 +210,7 @@ impl CatchUp {
     fn review_pause(&mut self, now: Time, store: &BlockStore, flow: &FlowControl) {
         let gas = flow.gas_to_reach(self.target(), store).saturating_sub(URGENT_REPLAY_GAS_MAX);
         if gas > 0 && self.has_honest_source() {
-            // Rule `snapshot.cold`. A replay that has lost its trial must not keep the disk and the state's thread from the download.
-            let has_lost =
-                self.is_disk_bound && self.target_lead > HISTORY && self.is_replay_slow(now, store);
-            self.pause.get_or_insert((now, Duration::ZERO)).1 = if has_lost {
-                (self.target_lead / 2).min(COLD_PAUSE_MAX)
-            } else {
-                Duration::from_nanos(gas / 2).min(PAUSE_MAX)
-            };
+            self.pause.get_or_insert((now, Duration::ZERO)).1 = Duration::from_nanos(gas / 2).min(PAUSE_MAX);
         }
     }
 
@@ -239,7 +230,8 @@ impl CatchUp {
     fn give_up_if_too_slow(&mut self, now: Time, store: &BlockStore, flow: &FlowControl) {
         let replay_gas = flow.gas_to_reach(store.executed_height().plus(self.target_heights), store);
         let allowed = (self.target_lead / 2).max(Duration::from_nanos(replay_gas)).max(SETTLING);
-        let has_blocks = self.has_fetched && self.needed.is_none() && flow.starved_for(now, store) < TIMEOUT;
+        let has_blocks =
+            self.fetched_in.is_some() && self.needed.is_none() && flow.starved_for(now, store) < TIMEOUT;
         if self.target.is_some()
             && has_blocks
             && !self.is_urgent()
@@ -254,15 +246,13 @@ impl CatchUp {
 
     /// Rule `snapshot.cold`. To be called while the replica is not current. Returns true once, if the peers should get a new chance
     /// to send blocks: the wait so far may have been the replica's own pause.
-    pub(crate) fn begin_replay(&mut self, now: Time, store: &BlockStore) -> bool {
-        let is_first = self.replay_began.is_none();
-        self.replay_began.get_or_insert((now, store.executed_time()));
-        is_first && self.is_disk_bound
+    pub(crate) fn begin_replay(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_replaying, true) && self.disk_use != DiskUse::Little
     }
 
     pub(crate) fn caught_up(&mut self) {
-        (self.turns, self.lead_min, self.pause, self.has_fetched) = (0, None, None, false);
-        self.replay_began = None;
+        (self.turns, self.lead_min, self.pause, self.fetched_in) = (0, None, None, None);
+        self.is_replaying = false;
     }
 
     pub(crate) fn receive_offers(&mut self, now: Time, from: NodeIndex, mut offers: Vec<Certificate>) {
@@ -482,7 +472,7 @@ impl CatchUp {
             let saves_replay = flow.gas_to_reach(offer.header.height, store) > replay_gas_max
                 && self.sources(offer).len() > self.faults;
             let is_far = offer.header.time.since(store.executed_time()) > self.lead_min.unwrap_or(HISTORY);
-            let is_quicker = (is_far || saves_replay) && !self.prefers_replay(now, offer, store);
+            let is_quicker = (is_far || saves_replay) && !self.prefers_replay(offer, store);
             offer.header.height > store.executed_height()
                 && Some(offer.header.height) >= self.needed
                 && (is_stalled || is_quicker || Some(**offer) == current)
@@ -498,17 +488,19 @@ impl CatchUp {
         useful
     }
 
-    /// Rule `snapshot.cold`. On a state that lies on the disk, fetching what such blocks have changed takes as many reads as
-    /// executing them, at both ends. It cannot beat a short replay, or one at one and a half times the subnet's speed.
-    fn prefers_replay(&self, now: Time, offer: &Certificate, store: &BlockStore) -> bool {
-        let is_near = offer.header.time.since(store.executed_time()) <= HISTORY;
-        self.is_disk_bound && !self.is_urgent() && (is_near || !self.is_replay_slow(now, store))
-    }
-
-    fn is_replay_slow(&self, now: Time, store: &BlockStore) -> bool {
-        self.replay_began.is_some_and(|(at, from)| {
-            now.since(at) >= REPLAY_TRIAL && store.executed_time().since(from) < now.since(at) * 3 / 2
-        })
+    /// Rule `snapshot.cold`. Fetching the cold pages that blocks have rewritten takes as long as executing those, until that is
+    /// the whole state. So a download halves the gap only if that is two whole copies long, and a race with one slows the replay.
+    fn prefers_replay(&self, offer: &Certificate, store: &BlockStore) -> bool {
+        let lead = offer.header.time.since(store.executed_time());
+        let is_near = lead <= HISTORY && !self.is_urgent();
+        match self.disk_use {
+            DiskUse::Little => false,
+            DiskUse::Reads => is_near,
+            DiskUse::Rewrites { state_bytes } => {
+                let copy = Duration::from_millis(state_bytes / COPY_BYTES_PER_MS);
+                is_near || lead <= 2 * copy.max(self.fetched_in.unwrap_or_default())
+            }
+        }
     }
 
     fn turn_to(&mut self, now: Time, certificate: Certificate, store: &BlockStore, out: &mut Outbox) {

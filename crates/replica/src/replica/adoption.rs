@@ -65,7 +65,7 @@ impl Replica {
 
     /// To be called while the replica is not current.
     pub(super) fn run_catch_up(&mut self, now: Time) {
-        if self.catch_up.begin_replay(now, &self.store) {
+        if self.catch_up.begin_replay() {
             self.flow.forget_waits(now);
         }
         self.retention.retry_damage(now, &mut self.out);
@@ -109,8 +109,8 @@ impl Replica {
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
         }
         self.certified_at = None;
-        self.catch_up.is_disk_bound = restored.is_disk_bound;
-        self.catch_up.finished(matches!(origin, Origin::Snapshot));
+        self.catch_up.disk_use = restored.disk_use;
+        self.catch_up.finished(now, matches!(origin, Origin::Snapshot));
         if let (Origin::RollBack, Some(impassable)) = (&origin, self.certifier.impassable()) {
             self.catch_up.need_snapshot(impassable);
         }

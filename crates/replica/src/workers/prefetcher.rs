@@ -4,7 +4,8 @@
 //! dry-runs a block when it logs the batches for its vote, or is within three blocks of handing the block to
 //! its replay. It runs the calls and the streams' messages against the newest version, with the calls and
 //! answers that follow within the subnet. It keeps only the rows that were loaded, so no result depends on
-//! this. Eight calls share 1,600,000 gas over all their runs.
+//! this. Eight calls share 1,600,000 gas over all their runs. A row stays in memory until its own block
+//! has used it, whatever earlier blocks do with it.
 //!
 //! This is done after a start, and then while at least one message in four needs a record from the disk. The
 //! block waits for its dry runs, up to 3 ms for each and 200 ms in all.
@@ -110,8 +111,8 @@ impl Prefetcher {
         let slices = (!batch.parcels().is_empty()).then(|| self.of_slices(height, batch.clone()));
         let calls = (0..batch.calls().len()).step_by(TASK_CALLS).map(|first| {
             let batch = batch.clone();
-            self.dry_run(height, move |version, time| {
-                DryRun::of_calls(version, time, batch.calls()[first..].iter().take(TASK_CALLS).cloned())
+            self.dry_run(height, move |version, clock| {
+                DryRun::of_calls(version, clock, batch.calls()[first..].iter().take(TASK_CALLS).cloned())
             })
         });
         self.0.loader.start(Vec::from_iter(slices.into_iter().chain(calls)));
@@ -153,7 +154,7 @@ impl Prefetcher {
             let mut messages = batch.parcels().iter().flat_map(|it| messages_in(it, this.0.subnet));
             let groups = std::iter::repeat_with(|| Vec::from_iter(messages.by_ref().take(TASK_CALLS)));
             let tasks = groups.take_while(|group| !group.is_empty()).map(|group| {
-                this.dry_run(height, move |version, time| DryRun::of_messages(version, time, group))
+                this.dry_run(height, move |version, clock| DryRun::of_messages(version, clock, group))
             });
             this.0.loader.start(Vec::from_iter(tasks));
             true
@@ -164,14 +165,18 @@ impl Prefetcher {
     fn dry_run(
         &self,
         height: Height,
-        begin: impl FnOnce(Version, Time) -> DryRun + Send + 'static,
+        begin: impl FnOnce(Version, (Time, Height)) -> DryRun + Send + 'static,
     ) -> Attempt {
         let (counted, mut begin, mut run) = (Counted::new(&self.0, height), Some(begin), None);
         Box::new(move |reads| {
             let Counted(shared, _) = &counted;
             let Progress { executed, time, .. } = *lock(&shared.progress);
             if let Some(begin) = begin.take().filter(|_| executed < height) {
-                run = shared.versions.get(executed.0).ok().map(|it| begin(it.deferring(reads.clone()), time));
+                run = shared
+                    .versions
+                    .get(executed.0)
+                    .ok()
+                    .map(|it| begin(it.deferring(reads.clone()), (time, height)));
             }
             let Some(run) = &mut run else { return true };
             let has_ended = executed >= height || shared.with_runner(|runner| runner.advance(run));

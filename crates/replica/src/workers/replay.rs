@@ -26,6 +26,7 @@ use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::{Height, Network, NodeId};
 
 use crate::blocks::flow_control::SLOWED_GAS_PER_S;
+use crate::job::DiskUse;
 use crate::recovery::retention::own_offset;
 
 /// A checkpoint is due once the blocks after the last one cost this much to replay, and execution is slowed if that one is
@@ -46,6 +47,8 @@ const PREFETCHED_RECORD: Duration = Duration::from_micros(4);
 /// Taking such a record in and evicting another, which no gas covers: nonces and the index have no price, and groups of cells
 /// share theirs, though one thread does this for all. See journal/gas-for-leaves.md.
 const PREFETCHED_RECORD_GAS: u64 = 20_000;
+/// Rewriting a record makes about four times as many bytes of nodes, with its path.
+const REWRITTEN_RECORD_BYTES: u64 = 256;
 
 /// What running a block again would cost. Gas is priced for the worst case on one thread, so the time that the block `took`
 /// counts if that is less, with half as much again for a new process's empty caches.
@@ -62,6 +65,8 @@ pub(super) struct BlockCost {
     pub(super) waited_records: u64,
     /// Read from the disk by other threads, before it ran.
     pub(super) prefetched_records: u64,
+    /// Of the nodes that it made.
+    pub(super) written_bytes: u64,
     pub(super) logged_bytes: usize,
 }
 
@@ -79,6 +84,7 @@ pub(super) struct Replay {
     /// Sums over about the last 16 blocks.
     recent_gas: u64,
     recent_records: u64,
+    recent_written_bytes: u64,
 }
 
 impl Replay {
@@ -96,6 +102,7 @@ impl Replay {
             first_due_gas,
             recent_gas: 0,
             recent_records: 0,
+            recent_written_bytes: 0,
         }
     }
 
@@ -108,11 +115,19 @@ impl Replay {
         self.gas += gas;
         self.recent_gas = self.recent_gas * 15 / 16 + cost.gas;
         self.recent_records = self.recent_records * 15 / 16 + cost.waited_records + cost.prefetched_records;
+        self.recent_written_bytes = self.recent_written_bytes * 15 / 16 + cost.written_bytes;
     }
 
-    /// Rule `snapshot.cold`. Whether records from the disk stand for a quarter of the last blocks' gas, or no block has had any gas.
-    pub(super) fn reads_much(&self) -> bool {
-        4 * PREFETCHED_RECORD_GAS * self.recent_records >= self.recent_gas
+    /// Rule `snapshot.cold`. Blocks read much if records from the disk stand for a quarter of their gas. Until one has had any gas,
+    /// they are taken to rewrite.
+    pub(super) fn disk_use(&self, state_bytes: u64) -> DiskUse {
+        if 4 * PREFETCHED_RECORD_GAS * self.recent_records < self.recent_gas {
+            DiskUse::Little
+        } else if self.recent_written_bytes < REWRITTEN_RECORD_BYTES * self.recent_records {
+            DiskUse::Reads
+        } else {
+            DiskUse::Rewrites { state_bytes }
+        }
     }
 
     pub(super) fn keep(&mut self, is_kept: impl Fn(Height) -> bool) {
@@ -168,6 +183,7 @@ mod tests {
                     took,
                     waited_records: 0,
                     prefetched_records,
+                    written_bytes: 0,
                     logged_bytes: 150_000,
                 },
             );

@@ -289,7 +289,11 @@ impl Slots {
 
     /// The mark for a fresh leaf that replaces this one. Reading a row from the disk and writing it count as one use.
     #[inline]
-    pub(crate) fn mark_of_successor(&self, id: NodeId) -> Mark {
+    pub(crate) fn mark_of_successor(&self, id: NodeId, newest: VersionNumber) -> Mark {
+        let mark = Mark(self.slot(id).mark.load(Relaxed));
+        if mark.outlasts(newest + 1) {
+            return mark;
+        }
         let is_on_trial = self.slot(id).status.load(Relaxed) & IS_ON_TRIAL != 0;
         if is_on_trial { Mark::NONE } else { Mark::USED }
     }
@@ -299,7 +303,7 @@ impl Slots {
     pub(crate) fn take_mark(&mut self, id: NodeId, newest: Option<VersionNumber>) -> bool {
         let mark = &self.slot(id).mark;
         let old = Mark(mark.load(Relaxed));
-        newest.is_some_and(|newest| old.holds_at(newest)) || {
+        newest.is_some_and(|newest| old.outlasts(newest)) || {
             mark.store(Mark::NONE.0, Relaxed);
             old == Mark::USED
         }

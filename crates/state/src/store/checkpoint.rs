@@ -6,6 +6,7 @@ use tess_failpoints::probe;
 use tess_crypto::Hash;
 
 use super::Store;
+use super::encoder::Indexing;
 use super::ending::Ending;
 use super::pages::PageLimits;
 use super::part::{Checkpoint, Written};
@@ -22,6 +23,9 @@ const PART_BYTES_MIN: usize = 1 << 20;
 /// A part is encoded in memory before it is written, so it is at most a quarter of the memory budget, within these.
 const PART_BYTES_MAX: usize = 32 << 20;
 const TIGHT_PART_BYTES: usize = 128 << 10;
+/// Rule `flow.overdraft`. A checkpoint's last part and an old version's spill may both free nothing, so the overdraft must hold the
+/// blocks of two writes. A quarter of a small budget does not.
+const OVERDRAFT_BYTES: usize = 64 << 20;
 /// Buckets share pages of this size once the state outgrows memory, which halves its index. Until then each has its own, so that
 /// a change writes less.
 const PAGE_BYTES: usize = 2 << 10;
@@ -40,6 +44,8 @@ pub enum Progress {
 pub(super) struct Job {
     goal: Goal,
     part_bytes: usize,
+    /// The version that is being written, unless the index has the twigs of a later one.
+    indexed: Option<VersionNumber>,
     /// Those of the roots that are finished.
     places: Vec<(Hash, Place)>,
 }
@@ -138,7 +144,7 @@ impl State {
         let Some(newest) = newest.filter(|it| self.is_unsaved(it)) else { return Ok(None) };
         self.idle_store()?.note_spill(newest.height());
         let job = self.plan(Goal::Spill(Vec::from_iter(newest.top())));
-        self.next_part(Job { part_bytes: self.part_bytes(), ..job }).map(Some)
+        self.next_part(Job { part_bytes: self.part_bytes(), indexed: Some(newest.height()), ..job }).map(Some)
     }
 
     /// Whether the version is held, and has nodes that cannot be evicted.
@@ -189,6 +195,10 @@ impl State {
             return self.next_part(job).map(Progress::More);
         }
 
+        if let Some(version) = job.indexed {
+            let spilled = job.places.first().filter(|_| matches!(job.goal, Goal::Spill(_)));
+            store.indexed_spill = spilled.map(|(_, root)| (version, *root));
+        }
         job.goal.roots().into_iter().for_each(|root| self.trie.nodes.release(root));
         match job.goal {
             Goal::Files => return self.attempt(|_, _| Ok(Progress::Done)),
@@ -222,10 +232,10 @@ impl State {
         }
     }
 
-    /// Whether what has been saved is larger than the memory budget.
-    pub fn outgrows_memory(&self) -> bool {
+    /// The size of what has been saved, if that is larger than the memory budget.
+    pub fn saved_bytes_if_over_budget(&self) -> Option<u64> {
         let saved = |store: &Store| store.manifest.estimated_bytes().max(store.manifest.old_live_bytes);
-        self.store.as_ref().map_or(0, saved) > self.trie.nodes.budget_bytes as u64
+        self.store.as_ref().map(saved).filter(|bytes| *bytes > self.trie.nodes.budget_bytes as u64)
     }
 
     /// Only one checkpoint can be under way.
@@ -261,9 +271,10 @@ impl State {
         nodes.charged_unsaved_bytes() > nodes.room_bytes() || nodes.is_pinned_over_budget()
     }
 
-    /// Whether a state that is [full](Self::is_full_of_unsaved) has passed its limits by less than a quarter of its budget.
+    /// Whether a state that is [full](Self::is_full_of_unsaved) has passed its limits by less than its overdraft.
     pub fn can_overdraw(&self) -> bool {
-        let (nodes, overdraft_bytes) = (&self.trie.nodes, self.trie.nodes.budget_bytes / 4);
+        let nodes = &self.trie.nodes;
+        let overdraft_bytes = OVERDRAFT_BYTES.clamp(nodes.budget_bytes / 4, nodes.budget_bytes / 2);
         nodes.charged_unsaved_bytes().saturating_sub(nodes.room_bytes()) < overdraft_bytes
             && nodes.excess_bytes() < nodes.pinned_excess_bytes_max() + overdraft_bytes
     }
@@ -290,7 +301,12 @@ impl State {
             Goal::Spill(_) => PART_BYTES_MAX,
             _ => self.part_bytes(),
         };
-        Job { goal, part_bytes, places: Vec::new() }
+        let spilled = self.store.as_ref().and_then(|store| store.indexed_spill).map_or(0, |(it, _)| it);
+        let indexed = match goal {
+            Goal::Version { version, .. } if version >= spilled => Some(version),
+            _ => None,
+        };
+        Job { goal, part_bytes, indexed, places: Vec::new() }
     }
 
     fn next_part(&mut self, job: Job) -> Result<Checkpoint, Error> {
@@ -303,8 +319,7 @@ impl State {
             page_bytes: if state_bytes > trie.nodes.budget_bytes as u64 / 2 { PAGE_BYTES } else { 0 },
             may_pack: job.goal.may_pack(),
         };
-        let is_next_version = store.follows_manifest && matches!(job.goal, Goal::Version { .. });
-        let previous = store.manifest.saved_root().filter(|_| is_next_version);
+        let indexing = store.indexing(&job);
         let unrecorded = store.repair.as_mut().filter(|repair| !repair.is_recorded);
         let first_repair_record = unrecorded.map(|repair| Box::new(repair.advance(&store.manifest)));
         let ending = Box::new(Ending {
@@ -316,11 +331,22 @@ impl State {
         let (disk, segments) = (store.disk.clone(), Box::new(trie.segments.clone()));
         let (table, roots, places) = (trie.nodes.slots.table().clone(), job.goal.roots(), job.places.clone());
         (store.job, store.writing) = (Some(job), true);
-        Ok(Checkpoint { disk, first_repair_record, segments, table, roots, places, limits, previous, ending })
+        Ok(Checkpoint { disk, first_repair_record, segments, table, roots, places, limits, indexing, ending })
     }
 }
 
 impl Store {
+    fn indexing(&self, job: &Job) -> Indexing {
+        let saved = self.manifest.saved_root().filter(|_| self.follows_manifest);
+        match (&job.goal, self.indexed_spill) {
+            (Goal::PartialTries(_), _) => Indexing::Replace(None),
+            _ if job.indexed.is_none() => Indexing::Skip,
+            (_, Some((_, spilled))) => Indexing::Replace(Some(spilled)),
+            (Goal::Version { .. }, None) => saved.map_or(Indexing::Replace(None), Indexing::Follow),
+            (_, None) => Indexing::Replace(saved),
+        }
+    }
+
     /// Nodes are about to be written that the versions up to `newest` may use, and that no saved version has.
     fn note_spill(&mut self, newest: VersionNumber) {
         (self.newest_at_spill, self.covered_from) = (newest, None);

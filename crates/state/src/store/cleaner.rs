@@ -81,6 +81,9 @@ struct Roots {
     /// Those that the manifest does not cover, newest first.
     versions: Vec<Version>,
     raised: Vec<Place>,
+    /// The index is for the twigs of this version and later ones. It is the manifest's, unless a later one has been spilled.
+    indexed_from: VersionNumber,
+    is_manifest_indexed: bool,
     /// The numbers of the segments.
     cleanable: Vec<u64>,
 }
@@ -155,17 +158,24 @@ impl Roots {
         let users = heights.iter().zip(&in_memory).chain([(&VersionNumber::MAX, &self.of_manifest)]);
         let old_format_users =
             users.filter(|(_, places)| has_old(places)).map(|(height, _)| *height).collect();
-        let mut live_bytes = survey.add(self.of_manifest)?;
+        let mut live_bytes = survey.add(self.of_manifest, self.is_manifest_indexed)?;
         let may_clean = |entry: &SegmentEntry| self.cleanable.contains(&entry.number);
-        // The index is for the twigs of the last checkpoint, and of later ones.
         let is_old =
             |address| segments.position(address).is_none_or(|at| may_clean(&segments.list[at].entry));
-        segments.index.retain(|address| survey.has_reached(address) || !is_old(address));
+        let drop_unreached = |survey: &Survey| {
+            segments.index.retain(|address| survey.has_reached(address) || !is_old(address))
+        };
+        if self.is_manifest_indexed {
+            drop_unreached(&survey);
+        }
         let mut held_bytes = Vec::new();
         for (height, places) in heights.into_iter().zip(in_memory) {
-            held_bytes.push((height, survey.add(places)?));
+            held_bytes.push((height, survey.add(places, height >= self.indexed_from)?));
         }
-        live_bytes += survey.add(self.raised)?;
+        if !self.is_manifest_indexed {
+            drop_unreached(&survey);
+        }
+        live_bytes += survey.add(self.raised, self.is_manifest_indexed)?;
 
         let runs = compaction::choose(segments, &survey.live_bytes, may_clean);
         let is_chosen =
@@ -234,6 +244,8 @@ impl State {
         };
         let versions = tops.into_iter().map(handle).collect();
 
+        let spilled = store.indexed_spill.map(|(version, _)| version);
+        let (indexed_from, is_manifest_indexed) = (spilled.unwrap_or(store.floor), spilled.is_none());
         let (Store { manifest, repair, cleaner, .. }, segments) = (store, &self.trie.segments);
         let is_cleanable = |entry: &SegmentEntry| {
             let stream = Stream::of(entry.start);
@@ -246,7 +258,14 @@ impl State {
         cleaner.surveyed_manifest = manifest.sequence;
         cleaner.forget_raised_up_to(heights.last().copied().unwrap_or(VersionNumber::MAX));
         let raised = cleaner.raised.iter().map(|(_, place)| *place).collect();
-        Some(Roots { of_manifest: manifest.roots().collect(), versions, raised, cleanable })
+        Some(Roots {
+            of_manifest: manifest.roots().collect(),
+            versions,
+            raised,
+            indexed_from,
+            is_manifest_indexed,
+            cleanable,
+        })
     }
 
     /// Takes in what a step has done.

@@ -7,6 +7,7 @@
 use tess_disk::Disk;
 
 use super::place::{Place, Stored};
+use crate::eviction::RESERVED_VERSIONS;
 use crate::version::Keep;
 use crate::view::View;
 use crate::walk::Walk;
@@ -46,8 +47,8 @@ impl ConversionStep {
             return Err(Error::NoRoomToConvert { needed: self.needed_bytes, free });
         }
         let find = |view: &mut View| view.find_old_leaves(self.last_key.as_deref());
-        self.keys =
-            self.version.take().and_then(|it| it.read(Keep::UntilWritten, find)).unwrap_or(Ok(Vec::new()))?;
+        let keep = Keep::ForBlock(self.height + u64::from(RESERVED_VERSIONS));
+        self.keys = self.version.take().and_then(|it| it.read(keep, find)).unwrap_or(Ok(Vec::new()))?;
         Ok(self)
     }
 }

@@ -66,8 +66,7 @@ struct Group<'a> {
 
 struct Encoder<'a> {
     index: &'a Index,
-    /// The root of the trie whose twigs the new ones replace.
-    previous: Option<Place>,
+    indexing: Indexing,
     /// The groups whose parents have yet to come. One is `None` if it is unfinished.
     groups: Vec<Option<Group<'a>>>,
     /// Their entries, end to end. Each comes with the branch at which it parts from the one before, if that is unsaved.
@@ -78,8 +77,18 @@ struct Encoder<'a> {
     saved: Saved,
 }
 
-/// The twigs take the place of those of `previous` in the index, and may be deltas of them.
-pub(super) fn encode(mut ranges: Vec<EncodedRange>, segments: &Segments, previous: Option<Place>) -> Encoded {
+/// What new twigs do to the index, which has those of the newest version that has been written.
+#[derive(Clone, Copy)]
+pub(super) enum Indexing {
+    /// They are of an older version, and would only take the room of those.
+    Skip,
+    /// They take the place of those under this root, if any. They are written whole, since the cleaner need not keep those.
+    Replace(Option<Place>),
+    /// The same for the last checkpoint's root, so they may be deltas.
+    Follow(Place),
+}
+
+pub(super) fn encode(mut ranges: Vec<EncodedRange>, segments: &Segments, indexing: Indexing) -> Encoded {
     let mut appends = [Vec::from_iter(ranges.iter_mut().map(|it| std::mem::take(&mut it.bytes))), Vec::new()];
     let mut ends = Stream::BOTH.map(|stream| segments.end(stream));
     let mut starts = Vec::new();
@@ -91,7 +100,7 @@ pub(super) fn encode(mut ranges: Vec<EncodedRange>, segments: &Segments, previou
     let (groups, entries, branches, bytes, saved) = Default::default();
     let mut encoder = Encoder {
         index: &segments.index,
-        previous,
+        indexing,
         groups,
         entries,
         branches,
@@ -170,12 +179,16 @@ impl<'a> Encoder<'a> {
         }
         let (others, index) = (start + 1..start + group.entries, self.index);
         self.entries[start].parting = 0;
-        let replaced = self.previous.zip(group.key);
-        let old = replaced.and_then(|(root, key)| index.take_on_path(root, key, group.level + 1));
+        let take = |root| index.take_on_path(root, group.key?, group.level + 1);
+        let old = match self.indexing {
+            Indexing::Skip | Indexing::Replace(None) => None,
+            Indexing::Replace(Some(root)) => take(root).and(None),
+            Indexing::Follow(root) => take(root),
+        };
         let (address, entries) = (self.address + self.bytes.len() as u64, &self.entries[start..others.end]);
         let twig = Twig::write(address, entries, old.as_deref(), &index.account, &mut self.bytes);
         // A download soon replaces an incomplete twig.
-        if !twig.place.is_incomplete() {
+        if !twig.place.is_incomplete() && !matches!(self.indexing, Indexing::Skip) {
             index.offer(&twig);
         }
         self.entries.drain(others.clone());

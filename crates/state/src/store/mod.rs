@@ -62,6 +62,8 @@ pub(crate) struct Store {
     pub(crate) floor: VersionNumber,
     /// The newest version when partial tries, or all versions, were last spilled. It may have saved nodes that no older version has.
     newest_at_spill: VersionNumber,
+    /// The version whose twigs the index has, and its root, if that was spilled and is later than the last checkpoint.
+    indexed_spill: Option<(VersionNumber, Place)>,
     /// The versions from this one on have no records but those under the manifest, and those that were written after it.
     pub(crate) covered_from: Option<VersionNumber>,
     /// Whether the last checkpoint is of this state, and not of one that has been forgotten because it may be damaged.
@@ -85,6 +87,7 @@ impl Store {
             manifest: Manifest::default(),
             floor: 0,
             newest_at_spill: 0,
+            indexed_spill: None,
             covered_from: None,
             follows_manifest: true,
             cleaner: Cleaner::default(),

@@ -6,7 +6,7 @@ use std::{fmt, io};
 use tess_crypto::Hash;
 use tess_disk::Disk;
 
-use super::encoder::{self, Saved};
+use super::encoder::{self, Indexing, Saved};
 use super::ending::{Ended, Ending};
 use super::pages::{self, Earlier, PageLimits};
 use super::place::{Place, Stream};
@@ -31,8 +31,7 @@ pub struct Checkpoint {
     /// Those of the first roots, which earlier parts have finished.
     pub(super) places: Vec<(Hash, Place)>,
     pub(super) limits: PageLimits,
-    /// The root of the checkpoint that this one follows on from.
-    pub(super) previous: Option<Place>,
+    pub(super) indexing: Indexing,
     /// It is used if this part turns out to be the last.
     pub(super) ending: Box<Ending>,
 }
@@ -60,7 +59,7 @@ impl Checkpoint {
     }
 
     fn write_with(self, pool: Option<(&dyn Pool, usize)>) -> io::Result<Written> {
-        let Self { disk, mut segments, table, roots, mut places, limits, previous, .. } = self;
+        let Self { disk, mut segments, table, roots, mut places, limits, indexing, .. } = self;
         self.first_repair_record.iter().try_for_each(|record| record.write(&*disk))?;
         let (mut saved, mut earlier, mut limits) = (Box::<Saved>::default(), Earlier::new(), limits);
         for root in &roots[places.len()..] {
@@ -68,7 +67,7 @@ impl Checkpoint {
             let mut place = table.pin().nodes().stored(*root).and_then(|stored| stored.place());
             if place.is_none() && limits.part_bytes > 0 {
                 let pages = pages::encode(&table, (*root, &earlier), limits, pool);
-                let encoded = encoder::encode(pages, &segments, previous);
+                let encoded = encoder::encode(pages, &segments, indexing);
                 for (stream, pieces) in Stream::BOTH.into_iter().zip(encoded.appends) {
                     segments.append(&*disk, stream, &pieces)?;
                     limits.part_bytes = limits.part_bytes.saturating_sub(pieces.iter().map(Vec::len).sum());

@@ -210,6 +210,7 @@ impl State {
         self.store = Some(Store {
             floor: 0,
             newest_at_spill: 0,
+            indexed_spill: None,
             covered_from: None,
             follows_manifest: false,
             conversion: Default::default(),

@@ -37,8 +37,9 @@ impl<'a> Survey<'a> {
         Self { segments, twigs, pages, stride, sampled, live_bytes }
     }
 
-    /// Counts all that is under these places as live, and returns about how many bytes that adds.
-    pub(super) fn add(&mut self, mut level: Vec<Place>) -> Result<u64, Error> {
+    /// Counts all that is under these places as live, and returns about how many bytes that adds. The index is offered the twigs
+    /// that it lacks, if they `are_newest`.
+    pub(super) fn add(&mut self, mut level: Vec<Place>, are_newest: bool) -> Result<u64, Error> {
         let before: u64 = self.live_bytes.iter().sum();
         for page in level.extract_if(.., |place| !place.is_twig()) {
             self.sample(page);
@@ -60,7 +61,8 @@ impl<'a> Survey<'a> {
                     None => absent.push(place),
                 }
             }
-            segments.read_twigs(&absent, |twig| reach(twig.clone(), segments.index.offer(&twig)))?;
+            segments
+                .read_twigs(&absent, |twig| reach(twig.clone(), are_newest && segments.index.offer(&twig)))?;
             level = below;
         }
         Ok(self.live_bytes.iter().sum::<u64>() - before)

@@ -489,7 +489,7 @@ fn prefetched_rows_outlast_any_other_reads_until_they_are_used_or_their_reservat
     let (disk, model) = (MemoryDisk::new(), rows(60_000, &mut Rng::with_seed(0)));
     saved_world(&disk, ROOMY, &model);
     let (mut state, _) = open(&disk, BUDGET);
-    let mut reader = Reader::new(state.at(0));
+    let mut reader = Reader::new(state.at(0), 16);
     model.keys().step_by(50).for_each(|key| assert!(reader.get(key).is_some()));
     let run_blocks = |state: &mut Keeper, versions| {
         for version in versions {

@@ -161,7 +161,7 @@ fn a_reader_keeps_what_it_has_found_though_all_is_evicted_during_each_of_its_rea
         let warm_the_first = || assert!(state.lock().unwrap().get(&near[0]).is_some());
         let ranges = [(&near[0][..], &near[19][..])];
         warm_the_first();
-        assert_eq!(Reader::new(version.clone()).get(&near[5]), Some(&model[&near[5]][..]));
+        assert_eq!(Reader::new(version.clone(), 2).get(&near[5]), Some(&model[&near[5]][..]));
         warm_the_first();
         assert!(version.witness(&ranges, usize::MAX) == sound.witness(&ranges, usize::MAX));
     }

@@ -120,7 +120,7 @@ fn check_reads(version: &Version, model: &Model, rng: &mut Rng) {
     let (start, end) = (key(rng), key(rng));
     version.prefetch(&mut PathPrefetcher::default(), |prefetcher| prefetcher.expect([&start]));
     assert_eq!(version.get(&start).unwrap().as_ref(), model.get(&start));
-    let mut reader = Reader::new(version.clone());
+    let mut reader = Reader::new(version.clone(), version.height() + 1);
     assert_eq!(reader.get(&start), model.get(&start).map(Vec::as_slice));
     assert_eq!(reader.next(&start, &end), slice(model, &start, &end).first().copied());
     let bytes = version.witness(&[(&start, &end)], usize::MAX).unwrap();

@@ -192,3 +192,58 @@ fn a_node_whose_blocks_read_much_from_the_disk_replays_a_short_absence() {
 
     assert_eq!(has_fetched, [true, false]);
 }
+
+/// Each call of `go` rewrites the next 50 of 8,192 rows of 1,100 bytes, in a scattered order.
+const REWRITER: &str = r#"(module (import "tess" "put" (func $put (param i32 i32 i32 i32)))
+    (import "tess" "get" (func $get (param i32 i32 i32 i32) (result i32)))
+    (memory (export "memory") 1) (global (export "__heap_base") i32 (i32.const 8192))
+    (func (export "call:go") (result i64) (local $rows i32)
+        (drop (call $get (i32.const 12) (i32.const 1) (i32.const 64) (i32.const 4)))
+        (loop
+            (i32.store (i32.const 64) (i32.add (i32.load (i32.const 64)) (i32.const 7919)))
+            (i32.store (i32.const 32) (i32.and (i32.load (i32.const 64)) (i32.const 8191)))
+            (call $put (i32.const 32) (i32.const 2) (i32.const 64) (i32.const 1100))
+            (br_if 0 (i32.ne (i32.const 50) (local.tee $rows (i32.add (local.get $rows) (i32.const 1))))))
+        (call $put (i32.const 12) (i32.const 1) (i32.const 64) (i32.const 4))
+        (i64.const 1)))"#;
+
+/// All of the state changes while it is copied, so a second download would take as long as the first. The wiped node replays at
+/// under one and a half times the subnet's speed.
+fn assert_a_wiped_cold_node_fetches_once(once_fetched: impl FnOnce(&mut Sim)) {
+    let mut sim = Sim::new(four_nodes(2));
+    let cell = sim.install(0, 1, &wat::parse_str(REWRITER).unwrap());
+    let run_until = |sim: &mut Sim, seconds: u32, is_done: &dyn Fn(&Sim) -> bool| {
+        (0..12 * seconds).any(|_| {
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "go", &());
+            sim.run_for(SECOND / 12);
+            is_done(sim)
+        })
+    };
+    run_until(&mut sim, 20, &|_| false);
+    sim.calm(LinkModel { link_mbit_s: 4, ..LinkModel::default() });
+    sim.wipe([3]);
+    let began = sim.now();
+    let has_fetched = |sim: &Sim| metric(sim, 3, "tess_snapshots_fetched_total") == 1;
+    assert!(run_until(&mut sim, 90, &has_fetched), "{}", sim.describe());
+    assert!(sim.now().since(began) > 25 * SECOND, "the story needs a longer download");
+    sim.slow([3], WorkerKind::State, Duration::from_millis(140));
+    once_fetched(&mut sim);
+
+    let phase = |sim: &Sim| sim.status(3).unwrap().phase;
+    run_until(&mut sim, 150, &|sim| phase(sim) != Phase::Behind);
+
+    assert_eq!(phase(&sim), Phase::Serving, "{}", sim.describe());
+}
+
+/// Rule `snapshot.cold`.
+#[test]
+fn a_wiped_node_of_a_cold_subnet_fetches_once_and_then_replays_until_it_serves() {
+    assert_a_wiped_cold_node_fetches_once(|_| {});
+}
+
+/// Rule `snapshot.cold`. A race would only keep the subnet waiting for longer.
+#[test]
+fn so_it_does_while_the_subnet_waits_for_its_share() {
+    assert_a_wiped_cold_node_fetches_once(|sim| sim.kill([0]));
+}
