@@ -8,7 +8,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
 use tess_client::{Error, Manager};
 use tess_interface::Interface;
@@ -225,4 +225,9 @@ impl Deployment<'_> {
 
 pub(crate) async fn free_number(manager: &Manager) -> Result<u32> {
     manager.free_number().await?.context("the tenant has used every number on this subnet")
+}
+
+/// Lets each subnet's work end, so that no call is left unknown when another fails, and then gives the first failure.
+async fn side_by_side<T>(work: impl Iterator<Item = impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    join_all(work).await.into_iter().collect()
 }

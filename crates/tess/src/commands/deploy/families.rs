@@ -1,6 +1,6 @@
 //! Finds what `--all` must upgrade, and gives the release to those cells' families, so that their next members run it too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use tess_client::Manager;
@@ -9,6 +9,7 @@ use tess_protocol::CellId;
 use tess_protocol::catalog::{CellEntry, CellName, Family};
 use tess_release::Release;
 
+use super::side_by_side;
 use crate::session::Session;
 
 /// Cells, by their managers.
@@ -34,9 +35,13 @@ impl Group {
     pub(super) async fn list(&self, session: &Session) -> Result<Listing> {
         let (mut listing, mut names) = (Listing::default(), BTreeSet::from_iter(self.family.clone()));
         let is_within = |family: Option<&String>| self.family.is_none() || family == self.family.as_ref();
-        for subnet in session.subnets().await? {
+        let read = async |subnet| {
             let manager = session.catch_up_with(subnet, self.named.tenant, self.named.subnet).await?;
-            let (mut cells, families) = (manager.cells().await?, manager.families().await?);
+            Ok((manager.cells().await?, manager.families().await?, manager))
+        };
+        for (mut cells, families, manager) in
+            side_by_side(session.subnets().await?.into_iter().map(read)).await?
+        {
             cells.retain(|(cell, it)| {
                 *cell != self.named && it.module == self.module && is_within(family_of(it))
             });
@@ -81,14 +86,16 @@ impl Listing {
     pub(super) async fn give_families(&self, release: &Release) -> Result<()> {
         let copies =
             self.families.iter().flat_map(|(manager, copies)| copies.iter().map(move |it| (manager, it)));
-        let (homes, rest): (Vec<_>, Vec<_>) = copies
-            .filter(|(_, (_, family))| family.module != release.module)
-            .partition(|(manager, (_, family))| family.lives_on(manager.cell(0).subnet));
-        for (manager, _) in &homes {
-            manager.deploy(&release.wasm).await?;
+        let (mut homes, mut steps) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (manager, (name, family)) in copies.filter(|(_, (_, family))| family.module != release.module) {
+            let subnet = manager.cell(0).subnet;
+            homes.extend(family.lives_on(subnet).then_some((subnet, manager)));
+            steps.entry((!family.lives_on(subnet), name)).or_default().push(manager);
         }
-        for (manager, (name, _)) in homes.into_iter().chain(rest) {
-            manager.set_family_module(name, release.module).await.with_context(|| {
+        side_by_side(homes.values().map(async |it| Ok(it.deploy(&release.wasm).await?))).await?;
+        for ((_, name), managers) in steps {
+            let give = managers.iter().map(async |it| Ok(it.set_family_module(name, release.module).await?));
+            side_by_side(give).await.with_context(|| {
                 format!("family `{name}` did not get the module, so no cell was upgraded; --keep-family upgrades only the cells")
             })?;
         }

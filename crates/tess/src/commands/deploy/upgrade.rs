@@ -15,7 +15,7 @@ use tess_session::values;
 
 use super::draining::{self, Drain};
 use super::families::{BySubnet, Group, Listing, family_of};
-use super::{Deployment, NO_TAKER, Reach, batches, is_denial, releasing};
+use super::{Deployment, NO_TAKER, Reach, batches, is_denial, releasing, side_by_side};
 use crate::commands::migration::{self, UnderWay};
 use crate::upgrade_path::{self, UpgradePath};
 
@@ -207,24 +207,25 @@ impl Deployment<'_> {
                 Some((_, cells)) => cells.push(cell),
                 None => subnets.push((manager.clone(), vec![cell])),
             }
-            let mut batches = BySubnet::new();
-            for (manager, cells) in &subnets {
-                migration::wait_for_ends(manager, cells, output).await?;
-                store_modules(manager).await?;
+            let plan_subnet = async |(manager, cells): (Manager, Vec<CellId>)| {
+                migration::wait_for_ends(&manager, &cells, output).await?;
+                store_modules(&manager).await?;
                 let needs = manager.check_upgrades(cells.iter().map(upgrade)).await?;
                 let needs = Vec::from_iter(cells.iter().filter_map(|cell| Some((*cell, *needs.get(cell)?))));
-                let planned = batches::plan(self.session, &needs).await?;
-                batches.extend(planned.into_iter().map(|batch| (manager.clone(), batch)));
-            }
-            anyhow::Ok(batches)
+                Ok((manager, batches::plan(self.session, &needs).await?))
+            };
+            side_by_side(subnets.into_iter().map(plan_subnet)).await
         };
-        let upgrade_others = async |batches: BySubnet<CellId>, cell: CellId| {
-            for (manager, mut cells) in batches {
-                cells.retain(|other| *other != cell);
-                manager.upgrade_all(cells.iter().map(upgrade), drop).await?;
-                migration::wait_for_ends(&manager, &cells, output).await?;
-            }
-            anyhow::Ok(())
+        let upgrade_others = async |subnets: BySubnet<Vec<CellId>>, cell: CellId| {
+            let upgrade_subnet = async |(manager, batches): (Manager, Vec<Vec<CellId>>)| {
+                for mut cells in batches {
+                    cells.retain(|other| *other != cell);
+                    manager.upgrade_all(cells.iter().map(upgrade), drop).await?;
+                    migration::wait_for_ends(&manager, &cells, output).await?;
+                }
+                Ok(())
+            };
+            side_by_side(subnets.into_iter().map(upgrade_subnet)).await
         };
         let batches = match listing {
             Some(listing) => plan(listing.others.clone(), cell).await?,
@@ -233,7 +234,8 @@ impl Deployment<'_> {
         self.release.record_as_sent()?;
         self.note_arguments(cell, path.taker.as_ref(), &path.args, words)?;
         // The named cell goes last, unless there is storage only for another order.
-        let mut of_subnet = batches.iter().flat_map(|(_, cells)| cells).filter(|it| it.subnet == cell.subnet);
+        let mut of_subnet =
+            batches.iter().flat_map(|(_, it)| it).flatten().filter(|it| it.subnet == cell.subnet);
         let (named, cell) = match of_subnet.clone().any(|it| *it == cell) {
             true => (cell, *of_subnet.next_back().unwrap_or(&cell)),
             false => (cell, cell),
