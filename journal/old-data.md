@@ -56,3 +56,11 @@ former modules and methods, last forwards, waiting calls, warm nodes, the rests 
 
 Recording version 14 first failed with "no conversion". In that version a suspension fails a conversion instead of pausing it, and nothing else can hold one half way. So its archives have the signed upgrade unsent, and the test runs all of it.
 No archive of version 14 has a conversion under way.
+
+## Exports and bridges
+
+Until version 17, the only export that an older release had really written was version 13's, and every older store of a bridge was made by a test. `moved-N` now has both, for versions 15 to 17, at 13 KB each.
+Its bridge was killed with two orders paid and one open. The test imports the tenant, repeats each request, and expects the first answer, and the open entry under its first key. All three opened at the first try.
+A store ages by the seconds for which it has been open, so these archives do not expire.
+
+Version 17 was recorded while it was still the present version. `handed-17` waits for the next, which alone can open it.

@@ -917,3 +917,102 @@ Not tried: Gatehouse, browsers, HTTP proxies, states of over 48 MB, an added sub
 
 `orders` ended with an error before its record was judged: one new member was refused again and again. Its log shows a backup of subnet 2, then a `tess family --subnets` that first put the family there, and then the restore of that backup.
 So that subnet had probably lost the module, and the run never gave it again. It now repeats the last placement. That run passed, but its timing differed, so it did not meet the same case.
+
+## The older runs and the reviews' scripts, on version 17
+
+Most of these had not run since version 15. All were played on the quick programs of 5b45ca46, each in its own network namespace, with disks in memory. The machine's load was 60 to 220, on 32 cores.
+**No run lost a saved call, gave a wrong answer or showed a second root, and no fixed bug has come back.**
+
+| Runs | Passed at once | Outdated, and passed once mended | Missed on a starved machine |
+|---|---|---|---|
+| the 44 older runs | 31 | 2 | 11 |
+| 18 of the 19 runs for version 17, all but `many-subnets` | 17 | 1 | |
+| the 171 scripts of bugs 700 to 900 | | all passed. Most needed a mend, of their own or of their harness | |
+| 16 scripts of faults in deployments, and 5 of restores | 20 | 1 | |
+| 7 runs that resend every saved call after each restart | 2 | | 5 |
+
+### Missed waits
+
+Each was played at the lowest priority first. Those that missed were played again with the same settings and seed, on four cores with a higher one, or ahead of all other work. The misses stand beside the passes.
+
+| Run | First | Again |
+|---|---|---|
+| `liars7`, `lies13`, `chaos13b`, `misc4`, `big4`, and five of the seven that resend | waits over P7's 5 s, or X31's 8 s | passed |
+| `down7` | the checker did not read all rows in its own 60 s, and called that a difference | passed |
+| `liars5` | four waits | see below; the third time it passed |
+| `guard13` | 6.3 s, while another job had all cores | passed |
+| `black1`, `chaos13`, `lw7`, `strag4` | waits | waits of up to 10.7 s, on four cores that five runs and three browsers shared. The recorder itself stalled for up to 8.6 s. They need a quiet machine |
+
+**`liars5` once saved 136 calls "without a quorum".** Four of its five nodes were paused at 51.1 s, and the subnet made blocks again from 54.2 s, with true certificates. In that very second the shell that had started the check ended.
+So something outside the run had woken the stopped processes of that group, probably the kernel. Each run now has its own session. The same run waited 5.04 s once, when a node that it needed took 3.9 s to open its port.
+
+### Scripts that were outdated
+
+No limit, seed or workload was changed. The same reader changed them and ran them, so nobody else has checked these changes.
+
+| Why | Scripts | Now |
+|---|---|---|
+| A ceremony's network begins at `tess begin` | five harnesses, and one script | They run it. One script has `tess up` resume a folder only once it has begun |
+| `Outbox::push` takes a name | 3 | They give one |
+| A new `tess` refuses an older subnet | 2 | One orders with the older `tess`. The other takes the ceremony's refusal as the refusal that it asks for |
+| `tess call` signs nothing if it cannot read the cell | 1 | It names the cell and the bytes, so that the call is sent and ends as unknown |
+| A new bridge waits for a silent subnet, and takes no text in a path | 2 | They give the cell's id, and use `POST /read` |
+| Sealing keys share files | 2 | They read the new layout |
+| A charge's reference is not its order's numbers; a page's words | 2 | They follow |
+| `Buyer` has gained a method `giveCard`, which the harness's own overrode, so it called itself for ever | the shop's harness | Renamed |
+| They upgrade from version 9 or 12, which were not built | 11 | **Version 15 stands in.** So bugs 725 and 726, which need version 9's gas, were not really tried |
+| The check's own slips | `guard4`, `guard13`; `calm` | The first two could not read 1 GB in the 60 s of a step that was added later, so they run in their first form. A control that finds nothing to spoil in one cell tries the next. All 46 are caught |
+
+### What version 15 really wrote
+
+7d094140 was built, and founded two networks. One had two subnets, 20,000 rows, 50 timers, a sealing key, and a bridge with 210 keyed orders. It was killed while five charges had lost their answers, and five had been turned away.
+The other had that release's box office, with one buyer paid, one charged without an answer, one not yet charged, and one who had only joined.
+
+| Version 17 takes over | The shop | The box office |
+|---|---|---|
+| by an order, past version 16 | whole | whole |
+| by `stop_at` | whole | whole |
+| from version 15's backups | whole | whole |
+| from version 15's export, on a new network | whole, with `--forget-lost-keys`, as the changelog says | whole |
+
+*Whole* means the same rows, cells and sealing key, the first answer to each repeat, each timer once, a deploy of today's cell, and one charge for each order. For the box office it also means two refunds, and a report that opens every buyer's details and agrees with the provider.
+No browser's store was carried over. [An export and a bridge's store](old-data.md#exports-and-bridges) of each of the three versions are now among the tests' archives.
+
+### Each command, on a small and a large input
+
+Seconds, at a round trip of 30 ms, with all nodes on four cores of a shared machine. Each figure is one run, of version 17's quick programs. Those with a * are from a second run, with the tests' profile and the two fixes, and 40 tenants and modules.
+
+| | Small | Large |
+|---|---|---|
+| subnets of four; tenants; modules; members of a family | 1; 2; 2; 10 | 10; 200; 200; 50,000 |
+| rows of 100 bytes; sealing keys; failed calls | 1,000; 10; 2 | 1,000,000; 100,000; 2,000 |
+| **`read` of the whole map** | 0.3 | **fails after 20.4; 4.2\*** |
+| **`deploy --all`** | 2.6 | **46.4; 23.3\*** |
+| `import`; `export` | 2.7; 0.9 | 13.8\*; 2.0 |
+| `up`, new; resumed | 1.7; 2.1 | 3.4; 6.5\* |
+| `query` that walks the map | 0.5 | 3.8, and ends in a refusal or failure, as a query of over 64 MiB must |
+| `backup`; again; `verify`; `restore` | 0.1; 0.1; 0.03; 0.03 | 2.0\*; 0.6\*; 1.1\*; 1.0\* |
+| `admit`, new; to change quotas | 1.4; 1.0 | 2.1; 1.4 |
+| `deploy`, new; an upgrade; `family` | 0.7; 1.1; 0.8 | 1.3; 1.2; 1.6 |
+| `ceremony`; `begin`; `reshare`; `govern activate` | 0.3; 0.6; 0.4; 1.3 | 1.5; 1.1; 0.4; 0.7 |
+| `call`; of a member; with `--trace`; to list methods | 0.5; 0.5; 1.0; 0.3 | 0.5; 0.6; 1.3; 0.4 |
+| `read` of one row; of the last ten | 0.4; 0.3 | 0.5; 0.4 |
+| `realign`, with nothing to mend | 0.6 | 1.3 |
+| `delete`; `--unused-modules` | 0.5; 1.2 | 0.4; 0.6 |
+| `cells`; `--family` | 0.2; 0.3 | 0.8; 0.6 |
+| `sealing list`; `destroy` | 0.01; 0.01 | 0.6; 0.5 |
+| `pause`, `cancel-upgrade` of nothing, `passes require` and `waive`, `suspend`, `resume`, `govern submit` and `veto`, setting `memory` or `width` | 0.4 to 0.6 | 0.5 to 0.9 |
+| `status`, `network-file`, `modules`, `families`, `usage`, `top`, `logs`, `trace`, `govern status` and `propose`, showing `memory` or `width` | 0.2 to 0.5 | 0.2 to 0.6 |
+| `build`, first; again | 3.1; 0.3 | the same input |
+| `new`, `whoami`, `keygen`, `found`, `manifests`, `completions`, `verify` of the network file, `node --check`, `sealing key` and `claim`, `passes issue`, `govern show` and `sign`, `bridge` until ready | under 0.1 | under 0.1 |
+
+Not timed: `dev`, `resend`, `gateway` and `govern complete-recovery`.
+
+- The worst was [bug 3640](bugs/bug-3640-a-large-map-could-not-be-read.md).
+- `deploy --all` listed, checked and upgraded one subnet after another, and now does all side by side. Every cell is still checked before any is changed. If one subnet fails, the others finish their part, and the same command does the rest.
+  It gained only twofold here, probably since 40 nodes shared four cores. Nobody has timed it on separate machines.
+- `admit` takes 2 s for a tenant, and commands of one key take turns, so 198 tenants took six minutes. That and `import` are the next gaps.
+
+### Not run
+
+`many-subnets`, the gauntlet, new seeds, the drills, and anything on a later commit than 5b45ca46.
