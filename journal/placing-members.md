@@ -62,10 +62,11 @@ So a list adds about two blocks to a creation, and nothing to a lookup. `tess fa
 One run by hand had 180 callers race for names through creators on those three subnets, while the list changed five times, a module of 1.85 MB was deployed, three nodes were paused in turn and two were killed.
 Its 4,424 calls made 1,342 names. Each had one cell and one caller who was told that it was new, and no call failed. It had no restore.
 
-**A wrong guess.** We took it that only the tests of outboxes create members after a restore. Six tests of old backups do too, and waited until they ran `tess realign`. An operator will meet the same, and is told only by `tess restore` and the asking cell's log.
+**A wrong guess.** We took it that only the tests of outboxes create members after a restore. Six tests of old backups do too, and waited until they ran `tess realign`. An operator will meet the same, and was at first told only by `tess restore` and the asking cell's log.
+There is now a gauge, `suspects_restore`, with an alert that waits a minute, since one new disk raises it for a block. `tess status` reads the certified row and not the gauge, so it needs no node's word, and works through gateways.
 
 **What is left.**
 
-- No status line or alert shows a suspected restore. The row `00 12` has it.
+- A subnet that is restored from before it joined a family needs the owner's `tess family` again: [bug 3600](bugs/bug-3600-a-restore-from-before-a-family.md).
 - A restored subnet whose governors have no delegate must appoint one, as for any `tess realign`.
 - A family's ninth list is refused. Lists that no name uses could be dropped only with a record of that on every home.

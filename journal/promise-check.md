@@ -916,7 +916,7 @@ Not tried: Gatehouse, browsers, HTTP proxies, states of over 48 MB, an added sub
 **On a quiet machine, at 5f6d2653,** 17 of its 18 runs passed side by side, `chaos13` among them, and all 46 controls were caught. Commit 0a91da51 holds the check, with a README.
 
 `orders` ended with an error before its record was judged: one new member was refused again and again. Its log shows a backup of subnet 2, then a `tess family --subnets` that first put the family there, and then the restore of that backup.
-So that subnet had probably lost the module, and the run never gave it again. It now repeats the last placement. That run passed, but its timing differed, so it did not meet the same case.
+So that subnet had probably lost the module, and the run never gave it again. It now repeats the last placement. That run passed, but its timing differed, so it did not meet the same case. It was later reproduced as [bug 3600](bugs/bug-3600-a-restore-from-before-a-family.md).
 
 ## The older runs and the reviews' scripts, on version 17
 

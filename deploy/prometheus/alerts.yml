@@ -54,6 +54,12 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} was restored or is new, and waits for a member or a governor" }
+      # A new disk or a liar raises the suspicion only until another maker's block.
+      - alert: RestoreSuspected
+        expr: quantile by (subnet) (0.5, tess_suspects_restore) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Subnet {{ $labels.subnet }} may have been restored, and creates no new members until `tess realign`" }
       - alert: ClocksDisagree
         expr: max by (subnet) (tess_disagreeing_clocks) > 0
         for: 30s

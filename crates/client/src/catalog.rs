@@ -15,6 +15,9 @@ use tess_protocol::{CellId, SubnetId, TenantId, decode};
 
 use crate::{Client, ConnectionPool, Error, Manager};
 
+/// One subnet's copies of all families, by tenant and name.
+pub type AllFamilies = BTreeMap<(TenantId, String), Family>;
+
 /// A list of several pages may be of several heights. It has all that was there throughout, and nothing that never was.
 impl Manager {
     /// All of the tenant's cells, named or not, in the order of their numbers.
@@ -36,6 +39,16 @@ impl Manager {
     pub async fn families(&self) -> Result<Vec<(String, Family)>, Error> {
         let rows = self.rows(Family::key(self.cell(0).tenant, "")).await?;
         Ok(rows.into_iter().map(|(name, family)| (String::from_utf8_lossy(&name).into(), family)).collect())
+    }
+
+    pub async fn families_of_tenants(&self) -> Result<AllFamilies, Error> {
+        let mut families = AllFamilies::new();
+        for (key, row) in self.entries(KeyRange::under(Family::all())).await? {
+            if let Some((tenant, name)) = Family::parse_key(&key) {
+                families.insert((tenant, name.into()), decode(&row)?);
+            }
+        }
+        Ok(families)
     }
 
     pub async fn family(&self, name: &str) -> Result<Option<Family>, Error> {

@@ -30,7 +30,7 @@ use tess_protocol::{
 use tokio::time::sleep;
 
 use crate::cell::summary_of;
-use crate::{Client, ConnectionPool, Error, Page, Reading, Receipt};
+use crate::{AllFamilies, Client, ConnectionPool, Error, Page, Reading, Receipt};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 4 * BLOCK_BYTES_MAX;
@@ -173,23 +173,22 @@ impl Manager {
     }
 
     /// For the operator's manager of a restored subnet, which learns the lists of subnets that the peer has for every family.
-    pub async fn learn_families(&self, peer: SubnetId) -> Result<(), Error> {
+    /// Returns the peer's copies.
+    pub async fn learn_families(&self, peer: SubnetId) -> Result<AllFamilies, Error> {
         self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
-        let is_placed = |row: &[u8]| decode::<Family>(row).is_ok_and(|it| !it.earlier.is_empty());
-        let mut unread = Some(KeyRange::under(Family::all()));
-        while let Some(range) = unread {
-            let Reading { mut pages, .. } = self.pool.read(Some(&self.client), peer, vec![range]).await?;
-            let page = pages.remove(0);
-            for (key, _) in page.entries.iter().filter(|(_, row)| is_placed(row)) {
-                let row = vec![KeyRange::only(&key[..])];
-                let Reading { certificate, witness, .. } =
-                    self.pool.read(Some(&self.client), peer, row).await?;
-                let proof = tess_protocol::Proof { certificate, witness };
-                self.call(LEARN_FAMILY, &encode(&(&key[..], proof))).await?;
-            }
-            unread = page.rest;
+        let families = self.pool.manager(&self.client, peer, self.cell.tenant).families_of_tenants().await?;
+        for ((tenant, name), _) in families.iter().filter(|(_, family)| !family.earlier.is_empty()) {
+            let key = Family::key(*tenant, name);
+            let row = vec![KeyRange::only(&key[..])];
+            let Reading { certificate, witness, .. } = self.pool.read(Some(&self.client), peer, row).await?;
+            self.call(LEARN_FAMILY, &encode(&(key, tess_protocol::Proof { certificate, witness }))).await?;
         }
-        Ok(())
+        Ok(families)
+    }
+
+    /// Whether the subnet holds requests for new members, as it does from a restore until [`Manager::end_restore`].
+    pub async fn suspects_restore(&self) -> Result<bool, Error> {
+        Ok(self.get(keys::suspected_restore()).await?.is_some())
     }
 
     /// For the operator's manager, once it has learnt every peer's families. Returns whether a restore was suspected.

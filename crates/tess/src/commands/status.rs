@@ -3,7 +3,7 @@ use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join_all, try_join, try_join_all};
 use serde_json::{Value, json};
 use tess_client::dispatch::Job;
 use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream};
@@ -141,7 +141,13 @@ fn trust_date(pool: &ConnectionPool, id: SubnetId) {
 
 async fn add_notices(session: &Session, id: SubnetId, finding: &mut Finding) -> Result<()> {
     let pool = limited_to(&session.pool, SECOND_TIMEOUT).allowing_any_age();
-    let suspended = pool.manager(&session.client, id, TenantId::OPERATOR).suspended_tenants().await?;
+    let manager = pool.manager(&session.client, id, TenantId::OPERATOR);
+    let (suspended, suspects_restore) =
+        try_join(manager.suspended_tenants(), manager.suspects_restore()).await?;
+    if suspects_restore {
+        finding.text += "\n  it may have been restored, and creates no new members; see RestoreSuspected in docs/operate/alerts.md";
+    }
+    finding.json["suspects_restore"] = json!(suspects_restore);
     suspended.iter().try_for_each(|tenant| write!(finding.text, "\n  tenant {tenant} is suspended"))?;
     finding.json["suspended"] = json!(suspended);
     let (recoveries, now) = directory::recoveries(&pool, &session.client, id).await?;

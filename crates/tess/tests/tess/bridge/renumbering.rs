@@ -154,21 +154,23 @@ async fn each_cell_of_one_name_has_its_own_keys_and_one_that_may_be_either_posts
     assert_eq!(chain.key_of_anns_charge("north"), second_key);
 }
 
-/// Adds a subnet of one node by `order.json`, and admits the tenant there.
-fn add_subnet(site: &Site) -> Leashed {
-    let [peer, api] = [(); 2].map(|()| site.free_address());
+/// Adds a subnet of one node by `order.json`, and admits the tenant there. Returns the node and its admin port.
+fn add_subnet(site: &Site) -> (Leashed, String) {
+    let [peer, api, admin] = [(); 3].map(|()| site.free_address());
     let keygen = format!("keygen --dir new --name new --subnet 1 --peer {peer} --api {api}");
     fs::write(site.path("roster.toml"), site.command(&keygen).output().unwrap().stdout).unwrap();
     fs::copy(site.path(".tess/network.json"), site.path("new/network.json")).unwrap();
     site.json("ceremony roster.toml --add-subnet --dir new");
-    let settings = "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'";
+    let settings = format!(
+        "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'\n[listen]\nadmin = '{admin}'"
+    );
     fs::write(site.path("new/node.toml"), settings).unwrap();
     let node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
     for step in ["propose subnet new/subnet.json", "sign order.json", "submit order.json"] {
         site.expect(&format!("govern {step}"), 0, "");
     }
     site.expect(&format!("admit 1 --name test --owner {}", site.whoami()), 0, "");
-    node
+    (node, admin.to_string())
 }
 
 /// The backup knows neither of the family's new list nor of the subnet that it names.
@@ -179,7 +181,7 @@ async fn members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_
     let site = &chain.shop.site;
     let subnet_of = |cell: &Value| cell["subnet"].as_u64().unwrap();
     let north = chain.open("north");
-    let node = add_subnet(site);
+    let (node, _) = add_subnet(site);
     site.expect("family chain.wasm --name branch --subnets 1", 0, "puts new names on subnets 1");
     let south = chain.open("south");
     assert_eq!([&north, &south].map(subnet_of), [0, 1]);
@@ -222,6 +224,50 @@ async fn members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_
     assert_eq!(moved.open("south"), south);
     assert_eq!(subnet_of(&moved.open("east")), 0);
     assert_eq!(moved.key_posted_by(moved.bridge("branch/south", "")), keys[1]);
+}
+
+/// Bug 3600. The backup has neither the family's module nor the list that names its subnet.
+#[tokio::test]
+async fn a_subnet_that_is_restored_from_before_a_family_came_names_the_command_that_brings_it_back() {
+    let chain = Chain::backed_up().await;
+    let site = &chain.shop.site;
+    let (node, admin) = add_subnet(site);
+    site.json("family chain.wasm --name unchanged --subnets 0 --creator shop");
+    site.json(&format!("backup added --from {admin}"));
+    site.json("family chain.wasm --name branch --subnets 1");
+    site.json("family chain.wasm --name annex --subnets 0 --no-creators");
+    let south = chain.open("south");
+    assert_eq!(south["subnet"], 1);
+
+    drop(node);
+    fs::remove_dir_all(site.path("new/data")).unwrap();
+    site.json("restore added --config new/node.toml");
+    let _node = Leashed::spawn(&mut site.command("node --config new/node.toml"));
+    site.forget_heights();
+    eventually("the suspicion shows", async || site.run("status").1.find("see RestoreSuspected")).await;
+    let gauges = || {
+        let gauge = |subnet: &Value| {
+            let metrics = subnet["nodes"][0]["metrics"].as_array()?;
+            metrics.iter().find(|it| it[0] == "tess_suspects_restore")?[1].as_u64()
+        };
+        Vec::from_iter(site.lines("status").iter().filter_map(gauge))
+    };
+    eventually("the gauge rises", async || (gauges() == [0, 1]).then_some(())).await;
+
+    let said = site.expect("realign 1", 0, r#"lacks the latest change to family "branch" of tenant 1"#);
+    assert!(said.contains(r#"family "annex""#) && !said.contains("unchanged"), "{said}");
+    eventually("the gauge falls", async || (gauges() == [0, 0]).then_some(())).await;
+    assert!(!site.expect("status", 0, "").contains("RestoreSuspected"));
+    assert_ne!(site.run("call shop open south").0, 0);
+    site.expect("logs shop", 0, "The owner mends that with `tess family SOURCE");
+
+    for name in ["annex", "branch"] {
+        let line = said.lines().find(|line| line.contains(name)).unwrap();
+        let command = line.split('`').nth(1).unwrap().strip_prefix("tess ").unwrap();
+        site.json(&command.replace("SOURCE", "chain.wasm").replace("NAME", name));
+    }
+    assert_eq!(chain.open("south"), south);
+    assert!(!site.expect("realign 1", 0, "").contains("lacks"));
 }
 
 /// Rule `restore.suspected`. No step of the operator's is needed.
