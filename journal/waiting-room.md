@@ -167,10 +167,26 @@ The third row is the difference between the first and the last line below. The p
 `rates.ts` with 10,000 buyers, from the first order to the last charge's record, on a shared machine: 2,027 a second, and 2,363 once an outbox's scan no longer paused for entries that are under way, and the mock had no Express. The orders themselves were certified at about 4,000 a second, so **the aim of 3,000 is met for orders and missed for their charges.** Each charge is acknowledged by a call of the same one key, and we have not looked at the nodes' counters for those.
 `rates.ts` also took a node's `NotAccepted` for success, and then waited ten minutes for charges that never came. It now sends such an order again.
 
+The pool's log then showed no refusal of any acknowledgement. They left in bursts of about 1,000 every 320 ms, with the bridge's thread 22% busy. A scan found its 1,024 places full, ended, paused for 100 ms, and read past all those entries again, at 410 a page.
+
+| 10,000 buyers, one run each | From the last order to the last charge's record | Orders and charges a second |
+|---|---|---|
+| shared machine, the tests' profile: as it was | 1.5 s | 2,541 |
+| no pause after a scan that has found new entries | 1.3 s | 2,426 |
+| four cores for everything, the quick profile: as it was | 1.9 s | 1,864 |
+| **a scan waits up to 300 ms for a place, and reads on** | 1.2 s | 2,153 |
+
+The second row was a wrong guess, and is not kept: a scan that finds no room begins nothing, so it still paused. The last row has not been run on a whole machine, so **3,000 is still not shown.** Its cost is that a retry waits for the scan to get through a backlog.
+`rates.ts` itself allows only about 4,000 orders a second, and its one thread is also the provider. So 3,000 needs a tail of 0.8 s, or a longer run. The queue's highest pace is 1,000 turns a second, so no sale needs that rate.
+
 ## The other drills, and what is left
 
 On the quiet machine at 5a30bc25, `browsers` passed, and `storms` missed one limit: `tickets` took 252.6 ms in `calm`, against 250. Its `faulty` took 386 against 500. Neither has run since `dials.mute` and the larger window.
 All three scenarios of `festival` passed at 3bc3779b with bug 3360's fix, side by side on four cores.
 
+With the ping of [bug 125](bugs/bug-125-more-connections-and-dials.md#every-length-of-cut), on four cores, `faulty`, `pause` and `cold` passed. `stall` met its waits and dials, but was void, since gateways waited for a core for 23% of the time. The full `crowd` has yet to run with eight players.
+
+- `faulty` has little margin. About 1% of its reads meet two bad gateways and take about 490 ms, so its p99 is that or about 360, by luck. `tickets` had 363, 362 and 362 ms before the ping, and 494, 362 and 492 with it; an earlier build had 507.
+  The ping changes nothing else in the first 3 s of any recorded exchange. To send a hedged read in its dial's URL would take 30 ms off those reads, and is the next step.
 - Two browsers that share a recovery code share nonces. The loser of a race cannot prove that its call did not run, so it says "Unknown", now with the likely reason. Only a key for each browser would end that.
 - `paging.rival` stays two algorithms. The Rust one is used only by the driver's buyers, and starts again elsewhere. In a browser on a slow link that would throw away pages, and a port of the rival would serve no user.
