@@ -941,7 +941,11 @@ Each was played at the lowest priority first. Those that missed were played agai
 | `down7` | the checker did not read all rows in its own 60 s, and called that a difference | passed |
 | `liars5` | four waits | see below; the third time it passed |
 | `guard13` | 6.3 s, while another job had all cores | passed |
-| `black1`, `chaos13`, `lw7`, `strag4` | waits | waits of up to 10.7 s, on four cores that five runs and three browsers shared. The recorder itself stalled for up to 8.6 s. They need a quiet machine |
+| `chaos13`, `lw7` | waits | waits of up to 8.9 s, on four cores that five runs and three browsers shared. The recorder itself stalled for up to 8.6 s. The third time both passed |
+| **`black1`, `strag4`** | waits | the same, up to 10.7 s. The third time another job had priority on their cores. They waited up to 10.9 s while the recorder stalled for 5.7 s, and `black1` did not see one node serve in 60 s, though it did a moment later. **Neither has passed on version 17** |
+
+In the one wait of `strag4` that we traced, the recorder had no lag. Two of the three nodes that were needed fetched a snapshot, which is [bug 29](bugs/bug-29-finalizing-waits-for-a-download.md), and one changed its target twice.
+So the machine may not be the whole cause. A miss of either on a quiet machine is the system's.
 
 **`liars5` once saved 136 calls "without a quorum".** Four of its five nodes were paused at 51.1 s, and the subnet made blocks again from 54.2 s, with true certificates. In that very second the shell that had started the check ended.
 So something outside the run had woken the stopped processes of that group, probably the kernel. Each run now has its own session. The same run waited 5.04 s once, when a node that it needed took 3.9 s to open its port.
@@ -962,6 +966,8 @@ No limit, seed or workload was changed. The same reader changed them and ran the
 | `Buyer` has gained a method `giveCard`, which the harness's own overrode, so it called itself for ever | the shop's harness | Renamed |
 | They upgrade from version 9 or 12, which were not built | 11 | **Version 15 stands in.** So bugs 725 and 726, which need version 9's gas, were not really tried |
 | The check's own slips | `guard4`, `guard13`; `calm` | The first two could not read 1 GB in the 60 s of a step that was added later, so they run in their first form. A control that finds nothing to spoil in one cell tries the next. All 46 are caught |
+
+A new user's walk through two cells, a release under load and an added subnet ran to its end. It has no verdict of its own, and its prototype of queries lacks a new import. Its last calls had come from a key that the cell refuses. With that key admitted, two of twelve new members went to the added subnet.
 
 ### What version 15 really wrote
 
@@ -1015,4 +1021,6 @@ Not timed: `dev`, `resend`, `gateway` and `govern complete-recovery`.
 
 ### Not run
 
-`many-subnets`, the gauntlet, new seeds, the drills, and anything on a later commit than 5b45ca46.
+`many-subnets`, the gauntlet, new seeds, the drills, and these lists on a later commit than 5b45ca46.
+
+The next steps are the whole list on a quiet machine, with `black1` and `strag4` read first, and then `admit` and reads with a limit.
