@@ -1480,3 +1480,11 @@ A model that wrote none of these changes read them. The third is a fault test, a
 | "two million resting pages…" | 7 s for 8 | It is stricter, with the product |
 | "a burst of look-ups…" | 24 reads at once for 8 | It follows the product |
 | `exchanges.json` | Recorded again | A new client now pings before it hedges ([bug 125](bugs/bug-125-more-connections-and-dials.md#every-length-of-cut)) |
+## The slabs' tests, made strict again
+
+Neither is a fault test.
+
+| Test | Change | Why |
+|---|---|---|
+| `leaves_keep_their_bytes…` | Two laps for four, and 20 seeds for one | [The code now has that bound](memory-by-size.md#two-laps-are-enough) |
+| `the_lowest_blocks_are_taken…` | It asserts `lowest()` in each round. `a_taker_gets_what_is_left…` plays it again, and grows only when the blocks have run out | That case had been lost |

@@ -27,7 +27,7 @@ A sale's cache turns from the opening state's large rows to buckets of nonces, w
 
 | Option | Verdict |
 |---|---|
-| Have mimalloc purge in steps of 64 KiB | It splits huge pages all through the heap, and mends only the third cause. Not built |
+| Have mimalloc purge in steps of 64 KiB | It splits huge pages all through the heap, and mends only the third cause. [Added later](slow-subnet.md#the-rest-was-the-allocators-huge-pages) |
 | Copy each leaf that the sweep passes ([bug 1925](bugs/bug-1925-half-empty-pages.md)'s fix) | The copies fill the holes of the same sparse pages, since the allocator prefers none. Removed |
 | A log of leaves, with a copying collector | It has no sizes at all. But at 85% full, evenly rewritten leaves are copied 3.5 times, which by calculation is a fifth of the executing thread at 150,000 calls a second. Not built |
 | Count the process's memory against the budget | Evicting frees no page, and the cache would depend on the allocator. Not built |
@@ -59,8 +59,26 @@ The standard sale on 13 nodes ran for 11 s on a quiet machine, three times each 
 | before | 5.0, 5.1, 5.0 | 204, 202, 209 | 608, 600, 578 |
 | after | 4.4, 4.7, 4.8 | 205, 199, 205 | 580, 575, 569 |
 
-**The drills `slow-execution` and `slow-subnet` probably have another cause.** They compare seconds 80 to 100 with 120 to 140, in a cache that is far from full. In one node of the standard sale, the state itself grew from 450 to 471 MiB between those, with its outcomes and nonces.
+**The drills `slow-execution` and `slow-subnet` have [another cause](slow-subnet.md#the-rest-was-the-allocators-huge-pages).** They compare seconds 80 to 100 with 120 to 140, in a cache that is far from full. In one node of the standard sale, the state itself grew from 450 to 471 MiB between those, with its outcomes and nonces.
 A checkpoint added 40 to 50 MiB for a few seconds. We did not play the drills.
+
+## Two laps are enough
+
+The slabs' test allowed three laps, and then four, each fitted to one seed. **There was no such bound.** A leaf went to the lowest room, so a lap could move the last slab into a vacant one and leave the holes above that, once for each vacant slab.
+Now a hole below the lap's end comes first. The comment of `begin_lap` shows that two laps then leave no surplus. The test has 20 seeds, and a case with 20 vacant slabs. Both fail with the old choice.
+
+## Room for a block
+
+`overload` saw a cache of 525 MiB against a budget of 512, and the sale below 1,033 against 1,024. A sweep runs before a block and stopped at the budget, and the commit then added the block's nodes.
+Sweeping again before the gauge is read would only have hidden that peak. So sweeps now stop a sixteenth short of the budget, or 32 MiB if that is less. The cache loses that much: 1.6% of 2 GiB.
+It is no hard limit. A block that adds more, unsaved nodes and reserved rows still pass it, as rule `state.memory` says.
+
+## The `unsafe` code
+
+The crate's unit tests and its `state` tests ran under AddressSanitizer (nightly Rust of 2026-05-19, `-Zsanitizer=address`), and it reported nothing. It cannot see inside a slab, so for that run each vacant block was poisoned.
+As a control, eras were made to free without waiting for their readers, and it reported a use of a poisoned leaf. A reading of each `unsafe` block found no fault. Miri and ThreadSanitizer have not run, so nothing but that reading has checked the orderings of atomics.
+
+One weakness remains: `Pin::wait_for_disk` is a safe function, and only its comment keeps a reader from using a leaf that it has not listed as a hazard.
 
 ## A long aged sale
 

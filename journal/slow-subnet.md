@@ -75,3 +75,34 @@ Each scenario then ran once, ahead of that machine's other work, and each **miss
 The drill now shows that node's cache and batches. They were 198 and 4 MB, and became 208 and 4. **So the state explains only 10 of the 76 MB.**
 We guessed at the allocator's huge pages, and played one subnet of four at 3,600 calls a second without faults, with and without them. They cost a steady 60 MB, and cause no growth. Either way the rest of a node's memory rose by 55 MB until second 90, as outcomes' lifetime filled, and then stayed within 20 MB.
 So a calm sale explains about 5% between the drill's quarters, and the worst of 52 nodes some more. **The rest is unexplained.** The next step is the drill's own trace with and without its faults, on a quiet machine.
+
+## The rest was the allocator's huge pages
+
+We played `one-of-four` with an allocator that samples live blocks with their stacks, and counts only the resident pages of large ones. It **missed** with 12.8%. These are MB, for the node that grew most.
+
+| | Second quarter | Last quarter | Growth |
+|---|---|---|---|
+| resident | 494 | 554 | 61 |
+| the state's slabs and slots | 123 | 137 | 14 |
+| the index of outcomes, which is full after about 100 s | 15 | 18 | 3 |
+| all other live blocks | 136 | 140 | 4 |
+| the program | 58 | 58 | 0 |
+| **resident, but in no live block** | 162 | 201 | **40** |
+
+Nothing piled up for the slow subnet, and the three other subnets' nodes grew by 0.1 to 6.8%. On all 13 nodes of the busiest one, the last row rose by about 10 MB every 20 s, in a step after each checkpoint.
+A checkpoint's buffers take 40 to 50 MB for a few seconds. We infer that small pages are then placed among them, and mimalloc gave memory back only in whole huge pages, so each kept up to 2 MiB.
+
+**It now gives memory back in steps of 64 KiB.** The trie's slabs and slots are arrays of their own, and keep their huge pages. We had put this option aside twice without building it. Each of these ran once, ahead of a shared machine's other work, with the sampling on and the step set from the environment.
+
+| | Growth of the worst node (10%) | The busiest subnet's 13 nodes | Its worst node, MB | Nodes' cores |
+|---|---|---|---|---|
+| steps of 2 MiB | **12.8%** | 3.9 to 12.3% | 494 to 557 | 11.0, of 32 |
+| steps of 64 KiB | 8.0% | 1.4 to 7.7% | 460 to 496 | 11.4, of 28 |
+
+- About 4.6% is the sale's own growth, in a cache that is far from full. Up to 3% depends on how many checkpoints fall in each quarter. So the margin is thin, but the drill's measure is fair, and is unchanged.
+- **Its cost in CPU has no figure from a quiet machine.** Three pairs of sales ran side by side, short of CPU. They took 0.98, 0.91 and 0.98 yardsticks with the old step, and 1.08, 0.86 and 0.97 with the new.
+- The kernel may join split pages again in the background. It is too slow to do that for 52 nodes, so a node with a machine to itself may gain less.
+- On one starved node, the last row at second 90 was about 160 MB by default, 130 with the new step, and 100 without huge pages. Purging blocks of 1 MiB at once, or all after 0.4 s, left it at 155.
+- The opening state's rows of 8 KB take blocks of 10 KiB, so 85 MB lie in 125. That does not grow.
+
+`slow-execution` has the same measure, and probably had the same cause. Neither it nor `three-of-32` was played for this change.
