@@ -71,7 +71,7 @@ Now a hole below the lap's end comes first. The comment of `begin_lap` shows tha
 
 `overload` saw a cache of 525 MiB against a budget of 512, and the sale below 1,033 against 1,024. A sweep runs before a block and stopped at the budget, and the commit then added the block's nodes.
 Sweeping again before the gauge is read would only have hidden that peak. So sweeps now stop a sixteenth short of the budget, or 32 MiB if that is less. The cache loses that much: 1.6% of 2 GiB.
-It is no hard limit. A block that adds more, unsaved nodes and reserved rows still pass it, as rule `state.memory` says.
+`overload` has not been played since. It is no hard limit. A block that adds more, unsaved nodes and reserved rows still pass it, as rule `state.memory` says.
 
 ## The `unsafe` code
 
@@ -98,10 +98,49 @@ The build had slabs, bug 3101's fix and an early form of the quicker dry runs.
 - The cache was full again 10 to 14 s after each start. The node's files were 24.8 GB at the end.
 - **Memory was 1,825 MiB in minutes 9 and 10, and 2,092 in 19 and 20,** which is 15% more. The later span followed a backlog, but the quiet minutes before that had about 1,980. The cache kept to its budget.
 
+## The same for 45 minutes
+
+Version 17 (5b45ca46), which has none of this page's later changes, played that sale once for 2,700 s, with restarts at 605 and 1,805 s. It had four cores, which it shared with its driver, on a busy machine with one disk.
+
+| Minutes | 1-5 | 6-10 | 11-15 | 16-20 | 21-25 | 26-30 | 31-35 | 36-40 | 41-45 | Aim |
+|---|---|---|---|---|---|---|---|---|---|---|
+| resident MiB | 1,659 | 1,731 | 1,860 | 1,955 | 1,930 | 2,027 | 1,941 | 2,009 | 2,007 | |
+| records read for a call | 1.71 | 2.10 | 2.25 | 2.30 | 2.36 | 2.33 | 2.39 | 2.41 | 2.40 | 1.5 |
+| KB read | 5.9 | 7.0 | 8.6 | 7.9 | 8.1 | 8.4 | 9.2 | 7.6 | 9.0 | 8 |
+| KB written | 4.2 | 4.8 | 5.3 | 5.2 | 5.3 | 5.4 | 5.5 | 5.0 | 5.5 | 5 |
+| CPU µs | 189 | 200 | 205 | 203 | 204 | 194 | 205 | 209 | 219 | |
+
+**The line Age is missed.** From minute 10 to minute 30 memory rose by 14% (1,741 to 1,985 MiB). Bytes written rose by 44% between those two minutes, and by 12% between the five that end with them, since the cleaner works in bursts. Nothing collapsed, and the node's files stayed near 23 GB.
+
+**This run has no p99 and no verdict from the checker.** A drill that we started beside it nearly filled the disk, and our guard then stopped the driver during its final reads. Every event had been answered by then.
+The driver's mean wait, of reads and calls together, was usually 60 ms, and at most 95 in 504 of its 540 spans of 5 s. The others were these.
+
+| Seconds | Worst mean wait | Cause, from samples of the node's threads and of the device |
+|---|---|---|
+| 605 to 613 | 663 ms | The restart. The node served 1.9 s after the kill |
+| 1,500 to 1,640 | 6.5 s | Another load took all cores at a higher priority. The state's thread ran 12 to 15% of the time, and waited for a core 37 to 40%. It usually runs 30% |
+| 1,805 to 1,814 | 1.3 s | The restart. The node served after 2.9 s |
+| 2,372 to 2,384 | 2.4 s | Something else wrote 550 MB/s to the disk, and a read took 116 ms in place of 1 |
+| 2,425 to 2,434 | 145 ms | Not examined |
+
+Neither restart fell in a backlog, so the earlier breach of P7 is neither repeated nor mended.
+
+**Memory rises with a restart, and not with age.** It was level at 1,740 MiB before the first, rose to 1,950 within five minutes, and then fell slowly until the backlog. The earlier run's 15% had a restart at the same place.
+We sampled the heap of sales of a quarter of the size. After a restart the live twigs turn from those that the cleaner loaded to those that checkpoints wrote. Their sum stays near 150 MB, while the pages of their sizes grow from 202 to 222 MB. That is probably the same rise, but it explains only about half of it, and those sales did not end above their memory before the restart.
+
+| Quarter size, once each, short of CPU | Resident MB before the restart | 110 s after it | Pages of twigs' sizes then |
+|---|---|---|---|
+| version 17 | 767 | 718 | 222 |
+| [purging in steps of 64 KiB](slow-subnet.md#the-rest-was-the-allocators-huge-pages) | 726 | 681 | 227 |
+| that, restarted after one minute in place of ten | 658 | 692 | 221 |
+| the same, and a thread takes back at most 32 pages of a size | 620 | 678 | 218 |
+
+The last row tested a wrong guess: that the cleaner takes back the pages in which it frees a twig, and never fills them. That setting is not in. **The smaller step has not been played at full size.**
+
 ## What stands in the way
 
 - **Twigs are still the allocator's.** After the second restart, slabs had 290 MiB and the allocator's heap 1,650, slots included. In the run of 10 GB, 429 MiB of twigs lay in 541 of pages, and a twig of 1,408 bytes takes 1,536.
-  The cleaner's thread allocates them at a start, and the checkpoint's replace them. Put them in slabs next, and then try purging the rest of the heap in steps of 64 KiB. Until then, 25 GB and 2 GiB would by extrapolation take nearly all of 4 GiB.
+  The cleaner's thread allocates them at a start, and the checkpoint's replace them. Put them in slabs next: 150 MB of twigs lay in about 220 of pages. Then play the 45 minutes again. Until then, 25 GB and 2 GiB would by extrapolation take nearly all of 4 GiB.
 - The allocator's pages for blocks of 4 to 64 KiB hold 44 to 100 MiB in every node, for 1 to 20 that are live.
 - **Records for a call rise as the nonces outgrow the cache.** The index and the unsaved paths leave it little, and about half of what nodes take is slots. One slot for a path within a twig would give much of that to rows.
 - Bytes written rise with the nonces too, so the line Age's bound on them is missed.

@@ -105,4 +105,5 @@ A checkpoint's buffers take 40 to 50 MB for a few seconds. We infer that small p
 - On one starved node, the last row at second 90 was about 160 MB by default, 130 with the new step, and 100 without huge pages. Purging blocks of 1 MiB at once, or all after 0.4 s, left it at 155.
 - The opening state's rows of 8 KB take blocks of 10 KiB, so 85 MB lie in 125. That does not grow.
 
-`slow-execution` has the same measure, and probably had the same cause. Neither it nor `three-of-32` was played for this change.
+`slow-execution` has the same measure, and probably had the same cause. `three-of-32` was not played for this change. `slow-execution` was, but only on four nodes at the lowest priority, where its driver ran up to 5.9 s late.
+Its memory grew by 0.5% and 5.3%. That shows little, since it **missed** 17 other limits, and one stall of 9 s before the overload broke P7. We take that for want of CPU, but did not keep the record.
