@@ -112,7 +112,7 @@ Version 17 (5b45ca46), which has none of this page's later changes, played that 
 
 **The line Age is missed.** From minute 10 to minute 30 memory rose by 14% (1,741 to 1,985 MiB). Bytes written rose by 44% between those two minutes, and by 12% between the five that end with them, since the cleaner works in bursts. Nothing collapsed, and the node's files stayed near 23 GB.
 
-**This run has no p99 and no verdict from the checker.** A drill that we started beside it nearly filled the disk, and our guard then stopped the driver during its final reads. Every event had been answered by then.
+**This run has no p99 and no verdict from the checker.** A drill that we started beside it nearly filled the disk, and our guard then stopped the driver during its final reads. No event was still waiting by then.
 The driver's mean wait, of reads and calls together, was usually 60 ms, and at most 95 in 504 of its 540 spans of 5 s. The others were these.
 
 | Seconds | Worst mean wait | Cause, from samples of the node's threads and of the device |
@@ -126,7 +126,7 @@ The driver's mean wait, of reads and calls together, was usually 60 ms, and at m
 Neither restart fell in a backlog, so the earlier breach of P7 is neither repeated nor mended.
 
 **Memory rises with a restart, and not with age.** It was level at 1,740 MiB before the first, rose to 1,950 within five minutes, and then fell slowly until the backlog. The earlier run's 15% had a restart at the same place.
-We sampled the heap of sales of a quarter of the size. After a restart the live twigs turn from those that the cleaner loaded to those that checkpoints wrote. Their sum stays near 150 MB, while the pages of their sizes grow from 202 to 222 MB. That is probably the same rise, but it explains only about half of it, and those sales did not end above their memory before the restart.
+We sampled the heap of sales of a quarter of the size. After a restart the live twigs turn from those that the cleaner loaded to those that checkpoints wrote. Their sum stays near 150 MB, while the pages of their sizes grow from 202 to 222 MB. That is probably the same rise, but it explains under half of it, and those sales did not end above their memory before the restart.
 
 | Quarter size, once each, short of CPU | Resident MB before the restart | 110 s after it | Pages of twigs' sizes then |
 |---|---|---|---|
