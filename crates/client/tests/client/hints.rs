@@ -256,3 +256,21 @@ fn a_turns_calls_go_to_the_current_maker_once_its_block_is_signed_without_them()
 
     assert_eq!([hedged(true, false), hedged(false, false), hedged(true, true)], [20, 0, 0]);
 }
+
+#[test]
+fn a_turns_calls_are_spread_if_they_might_miss_the_current_makers_block() {
+    let mut pool = Pool::busy();
+    pool.hint(3, Hint::Turn { height: Height(2), lasts_ms: 60, calls: 1000 });
+    let calls = Vec::from_iter((0..20).map(|_| pool.call().call));
+    let (header, _) = pool.execute(calls[0]);
+    pool.share(4..13, header);
+    pool.now = pool.now + ms(270);
+    pool.hint(8, Hint::Turn { height: Height(6), lasts_ms: 60, calls: 1000 });
+    pool.now = pool.now + ms(30);
+
+    pool.dispatcher.tick(pool.now);
+
+    let is_hedge = |request: &&Request| request.call().is_some_and(|call| calls.contains(&call.id()));
+    let hedges = Vec::from_iter(pool.dispatcher.outboxes().map(|(_, it)| it.iter().filter(is_hedge).count()));
+    assert!(hedges.iter().sum::<usize>() == 20 && hedges.iter().all(|calls| *calls < 10), "{hedges:?}");
+}

@@ -1,6 +1,7 @@
 //! Who checks which batch, in a subnet of 13.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tess_crypto::PublicKey;
 use tess_ingress::Pool;
@@ -63,4 +64,25 @@ fn one_reserve_stands_in_for_a_checker_that_is_later_than_its_team() {
     let called_up = pools.iter().map(Pool::deadline).min().unwrap();
     assert!(called_up < overdue_for_all);
     assert_eq!(checks(&mut pools, called_up).concat(), batches[..1]);
+}
+
+#[test]
+fn a_final_block_waits_for_a_missing_checker_only_as_long_as_its_calls_take() {
+    let checks_once_final = |attesters: usize| {
+        let (mut pools, batches) = after_a_vote(50);
+        let checks = checks(&mut pools, START);
+        let team = Vec::from_iter((0..13).filter(|node| checks[*node].contains(&batches[0])));
+        let other = (1..13).rfind(|node| !team.contains(node)).unwrap();
+        let (pool, finalized_at) = (&mut pools[other], START + Duration::from_millis(50));
+        for batch in &checks[other] {
+            pool.checked(START, *batch, true, &mut Peers::default().health);
+        }
+        team[..attesters].iter().for_each(|node| pool.attested(NodeIndex(*node as u8), &batches[..1]));
+
+        pool.finalized(finalized_at, &block_of(&batches));
+
+        unchecked(pool, finalized_at + Duration::from_millis(7)).len()
+    };
+
+    assert_eq!([0, 3, 4].map(checks_once_final), [0, 1, 0]);
 }

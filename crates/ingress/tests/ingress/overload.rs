@@ -307,6 +307,57 @@ fn long_rounds_are_not_taken_for_overload() {
     }
 }
 
+/// Rounds last 90 ms, and blocks have room for all that is sealed. Each call counts for as much work as eight of a sale's.
+#[test]
+fn the_round_in_which_large_batches_are_acknowledged_is_not_taken_for_a_queue() {
+    let (mut node, round, call) = (Node::new(), Duration::from_millis(90), call(1, 1, 0, 2_000));
+    let (mut sealed, mut taken) = (Vec::new(), 0);
+
+    for number in 0..60_usize {
+        node.offer("person", &call, 130);
+        node.check();
+        node.now = node.now + round;
+        taken = (0..2).map(|_| node.take(usize::MAX).len()).sum();
+        sealed.push(node.now);
+        // Every other batch misses the votes that would have acknowledged it.
+        let report = BlockReport {
+            sealed_through: number.checked_sub(3 + number % 2).map(|number| sealed[number]),
+            round_trip: Duration::from_millis(40),
+            span: round * 5 / 2,
+            acknowledging: round,
+            ..BlockReport::default()
+        };
+        node.admission.executed(node.now, &report);
+    }
+
+    assert!(taken >= 130 && node.admission.waiting_calls() < 130, "{taken}");
+}
+
+/// Four far sites fail. Two rounds last three times as long as usual, and their users come to the other nodes.
+#[test]
+fn failed_rounds_over_long_distances_hold_back_no_calls() {
+    let (mut node, round_trip) = (Node::new(), Duration::from_millis(180));
+    node.admission.set_period(round_trip);
+    let (mut sealed, mut executed) = (Vec::new(), 0);
+
+    for number in 0..36_usize {
+        let calls = if number < 20 { 100 } else { 160 };
+        node.offer("person", &person(), calls);
+        node.check();
+        node.now = node.now + round_trip;
+        assert_eq!((node.take(usize::MAX).len(), node.refusals()), (calls, vec![]), "in round {number}");
+        sealed.push(node.now);
+        if number >= 3 && ![21, 22, 24, 25].contains(&number) {
+            let behind = if number < 21 { 3 } else { 4 };
+            let span = node.now.since(sealed[executed]);
+            executed = number - behind;
+            let sealed_through = Some(sealed[executed]);
+            let report = BlockReport { sealed_through, round_trip, span, ..BlockReport::default() };
+            node.admission.executed(node.now, &report);
+        }
+    }
+}
+
 /// Execution is nearly idle, and something else carries only 30 of this node's calls a round.
 /// Every person's call is also in five of the peers' batches.
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tess_ingress::Sealer;
 use tess_protocol::NodeIndex;
+use tess_protocol::limits::BLOCK_BYTES_MAX;
 
 use crate::START;
 
@@ -52,7 +53,7 @@ fn a_nodes_window_widens_with_its_use() {
     let mut sealer = Sealer::new(NodeIndex(0), 13);
     let mut room_after = |blocks, backlog_kib: usize| {
         sealer.begin(START, backlog_kib << 10);
-        (0..blocks).for_each(|_| sealer.executed());
+        (0..blocks).for_each(|_| sealer.executed(BLOCK_BYTES_MAX));
         sealer.begin(START, backlog_kib << 10) >> 10
     };
 
@@ -64,7 +65,7 @@ fn a_nodes_window_widens_with_its_use() {
 fn one_of_four_nodes_seals_a_third_of_a_wide_window_in_a_round() {
     let mut sealer = Sealer::new(NodeIndex(0), 4);
     sealer.begin(START, 500 << 10);
-    (0..9).for_each(|_| sealer.executed());
+    (0..9).for_each(|_| sealer.executed(BLOCK_BYTES_MAX));
 
     assert_eq!(sealer.begin(START, 0) >> 10, 500);
 }
@@ -76,8 +77,24 @@ fn the_window_widens_even_if_each_rounds_batches_are_final_before_the_next() {
     for _ in 0..10 {
         room = sealer.begin(START, 0);
         sealer.note_sealed(&vec![call.clone(); room / call.size()]);
-        sealer.executed();
+        sealer.executed(BLOCK_BYTES_MAX);
     }
 
     assert_eq!(room >> 10, 768);
+}
+
+#[test]
+fn nine_of_thirteen_authors_can_fill_a_block_of_either_size() {
+    let (mut sealer, call) = (Sealer::new(NodeIndex(0), 13), crate::call(1, 1, 0, 100));
+
+    for block_bytes in [BLOCK_BYTES_MAX, BLOCK_BYTES_MAX * 3 / 2, BLOCK_BYTES_MAX] {
+        let mut room = 0;
+        for _ in 0..10 {
+            room = sealer.begin(START, 0);
+            sealer.note_sealed(&vec![call.clone(); room / call.size()]);
+            sealer.executed(block_bytes);
+        }
+
+        assert!(8 * room < block_bytes && block_bytes < 9 * room, "{room} of {block_bytes}");
+    }
 }
