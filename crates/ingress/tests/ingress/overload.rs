@@ -341,7 +341,7 @@ fn failed_rounds_over_long_distances_hold_back_no_calls() {
     let (mut sealed, mut executed) = (Vec::new(), 0);
 
     for number in 0..36_usize {
-        let calls = if number < 20 { 100 } else { 160 };
+        let calls = if number < 20 { 100 } else { 240 };
         node.offer("person", &person(), calls);
         node.check();
         node.now = node.now + round_trip;
