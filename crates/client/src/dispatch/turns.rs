@@ -9,7 +9,7 @@
 //!
 //! A replica is doubted if none of a turn's first eight calls has an outcome when a quorum has signed its
 //! height, and they have waited most of a round longer than the median. Its calls then go to the current
-//! maker.
+//! maker in the first half of its turn, and are otherwise spread over the replicas in use.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -19,6 +19,8 @@
 //!
 //! - *Usual* is three round trips, and the *target* is one and a half rounds, or 100 ms. The slowness is that
 //!   of the last block, up to 300 ms.
+//! - While the node's batches are large enough to need acknowledgements (`batches.acknowledged`), the round
+//!   that those take is usual too.
 //! - A *heavy caller* has five recent calls, and a *crowd* is 500 other calls a second.
 //! - A call's *work* is its tenant's recent time of execution for each call, or 64 ns for each byte if that
 //!   is more. Calls stay in flight until the bytes before them would have been carried at that speed.
@@ -27,8 +29,8 @@
 //!   late the second time. It ends a second, or four rounds, after that last happened or a call was last held
 //!   back.
 //! - Faulty makers also make calls late. So a tenant may always have 6,500 / n calls in flight within its
-//!   fair share of time, and half of its fair share of what the subnet executes. Frequent callers keep an
-//!   eighth of what the others have.
+//!   fair share of time, and half of its fair share of what the subnet executes. That number holds for each
+//!   60 ms of a round trip, up to fourfold. Frequent callers keep an eighth of what the others have.
 //! - The queue holds about as many calls as are in flight. A call that would be dropped from it is refused
 //!   with `Overloaded` before its signature is checked. A call is also refused once it has waited three
 //!   rounds, but at least 400 ms and at most 20 s. An owner's may wait 30 s.

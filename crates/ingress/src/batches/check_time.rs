@@ -5,6 +5,7 @@
 //!
 //! Attestations are overdue after the sum of 20 ms, a timeout, the slack (`time.stretch`), and a time for
 //! each of the block's calls. The timeout and the slack count at the least that they have been meanwhile.
+//! Once the block is final and one checker has attested, only the slack and the time for its calls are left.
 //!
 //! The time for a call is 10 µs, and as much again for each 15 ms of slack. While there is any slack, it is
 //! at least twice what this node's own checks have lately taken, up to 1 ms. All of a block's calls get 1.5 s

@@ -6,7 +6,7 @@
 //! seals that many times a round.
 //!
 //! A round takes up to one and a half times 1 / n of a block's bytes, but at least 192 KiB and at most 1 MiB,
-//! in batches of about 224 KiB.
+//! in batches of about 224 KiB. So it takes more while blocks are larger (`batches.large-blocks`).
 //!
 //! Peers must hold what is sealed, so a node seals nothing while 472 KiB of its own calls is not finalized.
 //! Each block raises that bound by a quarter, up to five rounds and to three times what is in use, or four

@@ -317,7 +317,7 @@ fn the_round_in_which_large_batches_are_acknowledged_is_not_taken_for_a_queue() 
         node.offer("person", &call, 130);
         node.check();
         node.now = node.now + round;
-        taken = (0..2).map(|_| node.take(usize::MAX).len()).sum();
+        taken = node.take(usize::MAX).len() + node.take(usize::MAX).len();
         sealed.push(node.now);
         // Every other batch misses the votes that would have acknowledged it.
         let report = BlockReport {
@@ -333,7 +333,7 @@ fn the_round_in_which_large_batches_are_acknowledged_is_not_taken_for_a_queue() 
     assert!(taken >= 130 && node.admission.waiting_calls() < 130, "{taken}");
 }
 
-/// Four far sites fail. Two rounds last three times as long as usual, and their users come to the other nodes.
+/// Four sites fail. Two rounds last three times as long as usual, and their users come to the other nodes.
 #[test]
 fn failed_rounds_over_long_distances_hold_back_no_calls() {
     let (mut node, round_trip) = (Node::new(), Duration::from_millis(180));
