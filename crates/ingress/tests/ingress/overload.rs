@@ -339,6 +339,8 @@ fn failed_rounds_over_long_distances_hold_back_no_calls() {
     let (mut node, round_trip) = (Node::new(), Duration::from_millis(180));
     node.admission.set_period(round_trip);
     let (mut sealed, mut executed) = (Vec::new(), 0);
+    let call_bytes = 1_300 * person().size() as u64;
+    let load = TenantLoad { gas: 1_000, calls: 1_300, call_bytes, ..TenantLoad::default() };
 
     for number in 0..36_usize {
         let calls = if number < 20 { 100 } else { 240 };
@@ -351,8 +353,8 @@ fn failed_rounds_over_long_distances_hold_back_no_calls() {
             let behind = if number < 21 { 3 } else { 4 };
             let span = node.now.since(sealed[executed]);
             executed = number - behind;
-            let sealed_through = Some(sealed[executed]);
-            let report = BlockReport { sealed_through, round_trip, span, ..BlockReport::default() };
+            let (sealed_through, loads) = (Some(sealed[executed]), [(TenantId(1), load)].into());
+            let report = BlockReport { sealed_through, round_trip, span, loads, ..BlockReport::default() };
             node.admission.executed(node.now, &report);
         }
     }
