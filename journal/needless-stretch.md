@@ -10,5 +10,14 @@ Compilers ran beside that sale at idle priority, and may have added to it.
 | No stretch while processors are idle | A container's quota makes a node wait on an idle machine |
 | **Count the waiting for less while they are idle, down to two fifths** | Chosen. It is in the node's shell, so consensus is unchanged |
 
-**Its gain is not shown.** On a quiet machine a median buy under `chaos` took 361, 351 and 346 ms with it (d5387459), and 357, 363 and 355 without (a5714b15). One calm sale's p99 was 436, beside 441 to 444.
-Those were other seeds on another VM, with other changes between them. Beside compilers no processor is idle, so the sale above could not test it. Run both in turn with the pace logged, and remove `spare_cpu.rs` if they do not differ.
+**At first its gain was not shown.** On a quiet machine a median buy under `chaos` took 361, 351 and 346 ms with it (d5387459), and 357, 363 and 355 without (a5714b15). One calm sale's p99 was 436, beside 441 to 444.
+Those were other seeds on another VM, with other changes between them. Beside compilers no processor is idle, so the sale above could not test it.
+
+**In turn, it gains under a millisecond of pace.** These are [three sales with `chaos`](the-first-second-of-chaos.md#the-result) each, on a quiet machine whose nodes used 17 of 32 cores. The sale without it always ran second.
+
+| | Mean pace, ms | A median buy | The worst window's hold |
+|---|---|---|---|
+| with | 50.7, 51.1, 50.7 | 350, 352, 350 | 260, 291, 281 |
+| without | 51.2, 51.8, 51.0 | 349, 356, 355 | 251, 427, 302 |
+
+The pace was shorter in all three pairs, by too little to explain the last column. It stays, since it was no worse in the mean and the line has no room to spare.

@@ -246,3 +246,34 @@ A block's p99 was 125 to 139 ms before, and 116 to 159 after. So no gain is show
 
 **What stands in the way.** A wide block takes about 14 µs of CPU a call, but gets only 2.3 to 3 cores' worth at a time. The trie has over half of it, in cache misses, and no function has an eighth. The next steps are to hash a block beside the next one's first wave,
 to stop giving calls to a node that trails, and to play the line on hosts whose CPU is their own.
+
+## The window against no window
+
+**The question.** Did version 17 regress, and is admission's window the cap? One machine cannot say, for the reasons above. The cluster was again 13 hosts of 8 cores and six drivers.
+6cabad3f has a switch for each change, and logs with each block why calls were held back. Each row is one sale of 20 s at `--scale 2.5 --hot-cell 30000`, in the order in which they ran. The two groups had different machines and seeds. Every event was answered, and every record passed.
+
+| Build | Calls/s | Hold: median, worst p99 (500) | CPU withheld: mean, worst host |
+|---|---|---|---|
+| [bug 3580](bugs/bug-3580-the-window-took-waits-for-a-queue.md) fixed | 116,000 | 3,164; 8,141 | 16%, 46% |
+| as version 17 | 102,000 | 4,257; 10,359 | 21%, 61% |
+| fixed, and no window at all | 117,000 | 2,541; 6,928 | 16%, 46% |
+| | | | |
+| version 16 (37eb8d4c) | 123,000 | 1,931; 6,141 | not logged |
+| as version 17 | 87,000 | 6,436; 13,656 | 23%, 53% |
+| fixed | 135,000 | 925; 6,742 | 10%, 49% |
+
+**Version 17 probably did regress, and the fix brings it back to about version 16.** The rates do not prove that, since the hosts withheld more CPU in both of version 17's sales. The counts say more.
+In the first of those, the nine nodes that served ran cells for half to two thirds of the time, and the window still cut four of their seals in five short. A batch of that size waits a round for acknowledgements, which the window took for a queue.
+**The line is still missed by far,** and version 12's holds of 2 s were not matched by any build here, version 16 included.
+
+- **A wrong guess.** The round trip was not inflated: it stayed at 40 to 58 ms.
+- **Calls hardly queue at a node that trails far.** It stops serving, and the worst took under 1% of the calls. The others must then seal its part, which their limit for a round did not allow.
+- The two fixes were not run apart.
+- In the last sale one driver's reads took up to 25 s, and were slow from the start. Its holds took 8.8 s. The other five had 0.4 to 0.6 s and 3.8 to 4.0. We do not know why. [One driver of eight](where-the-time-goes.md#what-follows) once did the like.
+
+**What stands in the way.**
+
+1. **Execution on the ninth quickest host.** Without any window, the subnet carried all its calls for two seconds. Then five or more nodes ran cells for over 80% of the time, and rounds fell from 15 a second to between 7 and 10. Play the line on hosts whose CPU is their own.
+2. **The window still follows a rise slowly.** With the fix it cut most seals short from the first second on, by its pace more than twice as often as by its size. That pace is only 1.15 to 1.2 times the measured rate, and what a long round leaves unused is lost.
+   So a backlog begins before execution is full. Try saving the pace's credit while batches are large. For all batches, [that let large calls come in bursts](one-window.md#what-failed-on-the-way).
+3. **The round of acknowledgements** is 65 to 90 ms of every call's wait at this load.

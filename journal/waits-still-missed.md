@@ -50,10 +50,21 @@ In a like opening with logs, the second late block, which starts the limit, was 
 | a round: median, longest | 173, 215 | 500, 950 | 267, 637 | 255, 347 | |
 
 So only the onset misses. Rounds last 500 to 950 ms for two seconds, by our reading while dead makers still rank first. But calls wait as long for their blocks in the next two, when rounds are short again.
-We did not find why. The hedges from dead replicas and a window that the long rounds have closed are both candidates.
+
+**It was the window.** One subnet at those sites lost four of them, with the window and without it, side by side on a shared machine. A hold's p99 in the four seconds around the failure was 1,927, 2,020, 1,875 and 1,666 ms with it, and 1,554, 1,588, 1,335 and 1,328 without.
+A node's oldest call had been sealed only 20 to 85 ms before the previous block was made, so no batch queued. But the rate is measured over the failed rounds, and the near nodes were then given less than the displaced users sent.
+
+| Option | |
+|---|---|
+| Allow a block more slowness than 300 ms over long distances | Not built. It does not raise a rate that failed rounds have lowered |
+| Scale the floor by the least round trip of late | Not built. That estimate begins at 30 ms, and rises by 1 ms a second |
+| **Scale the floor by the round trip, from 60 ms on** | Chosen, as [bug 3580](bugs/bug-3580-the-window-took-waits-for-a-queue.md). An overload that lengthens a round trip to 90 ms also raises the floor by half |
+
+The drill then **passed,** in one run of 736ea7e3 on a quiet machine: holds took 2,048 ms and buys 4,602. The miss had been on a shared machine, so that is not all this change's gain.
 
 ## A quarter of the launch with `chaos`
 
 d5387459 ran the new seeds 91021 to 91023 on the quiet machine. Holds took 285, **331** and 296 ms (300), and buys **686, 661** and 614 (650). So one seed of three meets the line.
 In two traced sales, most holds of over 255 ms were of three kinds. A failed turn costs a rank delay. An equivocator's round is final after 165 to 275 ms in place of 72. And a mute maker swallows [its turn's calls](hints.md#what-it-costs-and-what-went-wrong).
 The first two are in consensus: try a shorter least rank delay than 75 ms, and a quicker end to a split round. A pace of 42 ms took 24 ms off a calm buy, for a tenth more CPU.
+A closer trace found [two other causes](the-first-second-of-chaos.md), and with those mended three new seeds met the line.

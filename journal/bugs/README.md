@@ -704,5 +704,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3521 | [spills filled the index with dead twigs](bug-3521-spills-filled-the-index-with-dead-twigs.md) |
 | 3540 to 3543 | [what a gateway's workers did badly](bug-3540-one-worker-took-its-gateway-with-it.md) |
 | 3544 | [requests wait behind a crowd that leaves](bug-3544-requests-wait-behind-a-crowd-that-leaves.md) (open) |
+| 3580 | [admission took ordinary waits for a queue](bug-3580-the-window-took-waits-for-a-queue.md) |
 | 3600 | [a restore from before a family came left its names refused](bug-3600-a-restore-from-before-a-family.md) |
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
