@@ -29,10 +29,13 @@ which four nodes fill, so part of this needs a machine for each node: does the a
 | Fetch if a replay would not overtake within 5 s, by the last blocks' times | The first blocks after a start are slow, so it always fetched. Tried |
 | The same after a trial of 2 s, if the state outgrows memory | It still fetched in three runs of three. Tried in 27aa7497 |
 | On such a state, never within 20 s of the subnet | A full subnet whose blocks only compute needs the download, and it is cheap there: `a_wiped_node_of_a_busy_subnet_with_320_mb…` failed |
-| **The same, only if blocks read a record for each 80,000 gas. Further back, fetch if 10 s of replay stay under 1.5 times the subnet's speed** | Chosen, as rule `snapshot.cold`. The replay then pauses for half of the gap, since a race slowed both |
+| The same, only if blocks read a record for each 80,000 gas. Further back, fetch if 10 s of replay stay under 1.5 times the subnet's speed, and pause the replay for half of the gap | Version 17 had it. The second download was given up in both wipes, and its pause cost 29 s |
+| Never fetch while blocks come | A node that is slower than its subnet would keep batches without bound. Not built |
+| Always try a download for 5 s | It tells blocks that only read from those that write, but costs every wipe 5 s of its 78. Not built |
+| **If blocks also rewrite what they read, fetch only at a gap of two whole copies, even while the subnet is stalled** | Chosen, as rule `snapshot.cold`. Only then does a download halve the gap. The trial and the long pause are gone |
 | Send changed rows in place of pages | The node would still read and hash each page, which is most of a replay's cost. Not built |
 
-So the protocol of snapshots is unchanged. Blocks that only read cold rows are replayed too, though a download would be quicker for them.
+So the protocol of snapshots is unchanged. Blocks that only read cold rows are replayed for up to 20 s, though a download would be quicker for them.
 
 ## Figures
 
@@ -72,15 +75,53 @@ That build was **no better at coming back, and its holds were worse** in the run
 Blocks took 74 to 97% of the time while the state's thread ran for 24 to 33% of it, so they waited for the disk, from which each node took 15,000 to 23,000 records a second.
 No node fetched a snapshot, the cache of the two that we read stayed under 200 MiB, and no promise was broken. Once the others were idle, the replay ran 13,400 calls a second. With its files in the page cache, an earlier build's had run 19,000 to 23,000.
 
+## Why nothing was certified for 77 s
+
+The nodes' logs show five faulty nodes, where four are allowed.
+
+- Node 6 lost 34% of its CPU, and the ageing left it behind. When the faults began it had certified height 2,095, and the subnet 2,283. It did not serve at any time in the sale.
+- `chaos` wiped nodes 2, 8, 9 and 12, the last three of them for the last time within 15 s of each other. Each download of 3.1 GB took 56 to 64 s. Certificates began again two seconds after the first had ended.
+- The product made it worse. The subnet was stalled, so node 6 fetched a snapshot and replayed too, on one thread. Its download took over 40% of that thread by itself. In 67 s neither covered the 190 blocks that it lacked.
+
+So a sale on separate machines now opens only once every node is current, and a node whose blocks rewrite cold rows runs no such race. It still takes as long as its replay, so a quorum that needs it waits for that ([bug 29](bugs/bug-29-finalizing-waits-for-a-download.md)).
+
+## Why the replay was slow
+
+**The method.** One node ages a store of 1.6 GB with 128 MiB. Its files are copied as the sale opens, and its log's segments are linked as they appear. A node that starts on that copy replays 50 s of the sale, or 375,000 calls, the same each time.
+Its files are dropped from the page cache every second. It has few certificates, as a wiped node has. A throwaway build printed the key of each record that a block waited for, and of each that a dry run read. That took a minute, and found what a reading had only guessed at.
+
+7. **A block's use of a row ended the later blocks' reservations** ([bug 3520](bugs/bug-3520-a-use-ended-later-reservations.md)). That was three quarters of the waits.
+8. **Spills filled the index with dead twigs** ([bug 3521](bugs/bug-3521-spills-filled-the-index-with-dead-twigs.md)). That was a fifth of the reads.
+9. **A leaf that shrinks reads its sibling,** to see whether they merge, and no dry run did. That was half of the waits that were left. Dry runs now load it.
+
+These ran on four cores of a machine whose load was 70 to 240, so only the counts can be compared with the later rows. Findings 7 and 8 were built together. The first accounts for the waits and the second for the reads, but we did not time them apart.
+
+| Build | The replay took, s | Calls a second | Records a call | Of which a block waited for |
+|---|---|---|---|---|
+| Version 17 | 42.6 | 8,800 | 3.7 | 0.28 |
+| With 7 and 8, twice | 24.7; 25.7 | 15,200; 14,600 | 2.7 | 0.07 |
+| *Later, in turn, at a load of about 20:* | | | | |
+| With 7 to 9, twice | 19.7; 20.3 | **19,000; 18,500** | 2.6 | 0.05 |
+| Version 17, between those | 30.1 | 12,500 | 3.6 | 0.27 |
+
+The times run from the node's first line until it serves. Finding 9's own gain in time is not known, since the load changed too.
+
+**A machine for each node, with 7 and 8,** the new `snapshot.cold`, and the wait for all nodes. Once each. These machines had 8 cores where the earlier ones had 4, so not all of the gain is the build's. The busiest used about 2.5.
+
+| Sale | Holds' worst p99, ms | What happened |
+|---|---|---|
+| 13 nodes, 3.1 GB, 120 s | **355** (was 22,018) | Looks took 121 ms. The restart took 1.7 s. A call took 2.3 reads of the device, 6.9 KB read and 4.2 KB written, with its two clients' reads. 8% of the CPU was stolen. The sale waited about 25 s for two nodes |
+| The same with `chaos`, 90 s | 12,406 | **No promise was broken,** and all was answered. Four nodes were wiped, so the quorum needed a machine that lost 46% of its CPU, and took 253 µs a message. The wiped ones did not serve within the sale |
+| 4 nodes, 1.6 GB, a wipe on 300 Mbit/s | 19,397 | **It served after 84.6 s** (78 allowed), with one download of 62 s. It replayed 17,000 to 28,000 calls a second on a sound machine. The quorum needed one that lost 36% of its CPU, and whose reads took 2 to 5 ms. That slowed the sale, and so shortened the replay |
+
 ## What stands in the way
 
-- **Four aged nodes need more reads than one disk gives,** so `cold-state --nodes 4` and `thin-links`' `cold` cannot pass on such a disk until a call reads less.
-- **A node has too little headroom for a slow machine.** In the small world its state's thread takes 45 to 55 µs a call and its dry runs 75 to 100, on a sound machine. One that loses a third of its CPU cannot keep up, and such a node has no way back.
-- **A second download has never paid on cold state.** It was given up in both wipes. Until fetching changes is cheaper, a node that has the blocks should probably not try it, or at least not pause for it.
-- **Blocks still waited for 1,100 to 2,200 records a second** in that last run, and for up to 4,200 in its replay. Their waits for dry runs may have run out. Or a block's use of a row ends the next block's reservation of it too. We did not find which.
-- **The small world has no cache.** Of 128 MiB the index takes 74 or more, and unsaved nodes with what they pin take the rest. So a call reads 1.0 live row, 0.4 account, 0.3 to 0.45 nonce, and 0.7 rows that are hot.
+- **A bare quorum goes at the pace of its slowest machine.** Both misses above are that. On such a machine blocks took 95% of the time while the state's thread ran for 30% of it, so they mostly waited for dry runs.
+  Those have four threads, each of which waits for all reads of its 24 tasks. We would next try more tasks at a time when reads are slow.
+- **The small world has no cache.** Of 128 MiB the index takes 74, and unsaved nodes with what they pin take the rest. So a call reads 0.9 live row, 0.7 of its cells' other rows, 0.3 nonce, and 0.7 rows that are hot. The aim of 1.5 needs room for the last two.
   Sparing the main queue while the write buffer explained the excess changed nothing (16,400 reads a second with and without), and broke bug 713's bound. It is kept in 486709b4.
-- **A block of 375 calls runs on one thread,** since it has too little gas for two groups. Taking records in, hashing and evicting are on that thread too.
-- **Calls that read many rows each are not prefetched,** since a dry run has 200,000 gas. Those that age a store waited for 30,000 to 55,000 records a second, and left slow machines behind.
-- **A sale on separate machines does not wait until every node is current.** It should, before it opens.
-- `far-behind` takes 20 minutes of a quiet machine, and was not run.
+- **The state's thread takes about 39 µs a call in a replay,** which allows 26,000. Eviction is 8 of that, freeing 3, and moving leaves down 2. Reserved pages and their paths pass the trial queue in vain, and could be queued only after their block.
+- **A block of 375 calls runs on one thread,** since it has too little gas for two groups.
+- **Blocks still wait for about 200 records a second,** most of them the oldest rows of `gas.disk`'s list. After the wipe's backlog the four nodes waited for 800 and read 24,000, where they had read 16,000. We did not find why.
+- **Four aged nodes need more reads than one disk gives,** by the figures before these findings. `cold-state --nodes 4`, `thin-links`' `cold` and `far-behind` have not been run since.
+- **Calls that read many rows each are not prefetched,** since a dry run has 200,000 gas. Those that age a store waited for 30,000 to 55,000 records a second, and leave slow machines behind.
