@@ -22,6 +22,8 @@ pub(super) const BYTE_TIME: f64 = 64e-9;
 /// Calls may be late for a reason that fewer of them would not mend, such as a faulty maker. So the nodes together may always have so
 /// many of a tenant's calls in flight, if those are within its fair share of the subnet's time.
 const CALLS_IN_FLIGHT_MIN: f64 = 6_500.0;
+/// The same rate of calls has more in flight over a longer round trip than this, so that number grows in proportion, up to fourfold.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(60);
 /// Neither another tenant nor faulty nodes can push a tenant below this part of its fair share of what the subnet executes.
 const SHARE_PART_MIN: f64 = 0.5;
 /// A tenant with fewer light calls a second has no crowd to protect, and may well be served by a few busy keys.
@@ -85,6 +87,7 @@ pub(super) struct Measures {
     pub(super) now: Time,
     pub(super) nodes: f64,
     pub(super) memory: f64,
+    pub(super) round_trip: Duration,
     /// How long a limit outlasts the last sign that it is needed.
     pub(super) lifetime: Duration,
     pub(super) busy_seconds: f64,
@@ -239,8 +242,8 @@ impl Tenant {
     /// `fair_share` is its part of the weights of the tenants that use the subnet. The block had no gas for an `excess` of this node's calls.
     pub(super) fn set_limits(&mut self, of: &Measures, fair_share: f64, excess: Option<usize>) {
         let call_work = self.work_of_usual_call();
-        self.share.size =
-            (fair_share * of.rate * of.flight_time).max(CALLS_IN_FLIGHT_MIN / of.nodes * call_work);
+        let calls_min = CALLS_IN_FLIGHT_MIN * of.round_trip.div_duration_f64(SHORT_ROUND_TRIP).clamp(1.0, 4.0);
+        self.share.size = (fair_share * of.rate * of.flight_time).max(calls_min / of.nodes * call_work);
         self.share.per_second = fair_share * of.rate.max(of.nodes.recip()) * of.gain.max(SHARE_PART_MIN);
         self.floor.per_second = SHARE_PART_MIN * fair_share * of.rate_of_all / of.nodes;
 

@@ -300,6 +300,7 @@ impl Window {
             now,
             nodes: self.nodes,
             memory: self.memory().as_secs_f64(),
+            round_trip: block.round_trip,
             lifetime,
             busy_seconds,
             blocks: self.blocks,
