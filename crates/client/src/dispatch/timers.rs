@@ -96,7 +96,7 @@ impl Dispatcher {
             if self.retries.try_spend(&self.pending[&tag].work)
                 && let Some(pending) = self.pending.remove(&tag)
             {
-                match self.take_invitation(now, tag, &pending) {
+                match self.maker_for_hedges(now, tag, &pending) {
                     Some(maker) => self.send(now, tag, pending, NodeSet::only(maker)),
                     None => self.send_to_next(now, tag, pending, 1),
                 }

@@ -108,8 +108,15 @@ impl Dispatcher {
         is_first.then(|| self.take_invitation(now, tag, pending))?
     }
 
+    /// The same for one of many calls that are hedged at once. In the second half of a turn they might miss its block, and so many in one
+    /// replica's batch would wait another round for acknowledgements (rule `batches.acknowledged`).
+    pub(super) fn maker_for_hedges(&mut self, now: Time, tag: Tag, pending: &Pending) -> Option<NodeIndex> {
+        let is_early = self.turns.open.back().is_some_and(|turn| now < turn.began + turn.lasts / 2);
+        is_early.then(|| self.take_invitation(now, tag, pending))?
+    }
+
     /// Counts a call against the current invitation, if there is one and it can be sent there.
-    pub(super) fn take_invitation(&mut self, now: Time, tag: Tag, pending: &Pending) -> Option<NodeIndex> {
+    fn take_invitation(&mut self, now: Time, tag: Tag, pending: &Pending) -> Option<NodeIndex> {
         let Work::Call { .. } = pending.work else { return None };
         let turn = self.turns.open.back_mut().filter(|turn| now < turn.began + turn.lasts)?;
         if !self.health.trusted(Kind::Call).minus(pending.tried).contains(turn.maker) {
