@@ -31,7 +31,8 @@ impl SpareCpu {
 
     /// Takes off the part of a thread's wait that is no sign of a shortage.
     pub(crate) fn discount(&mut self, time: CpuTime) -> CpuTime {
-        if self.read_at.elapsed() >= INTERVAL {
+        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|it| it.contains("nospare")));
+        if !*OFF && self.read_at.elapsed() >= INTERVAL {
             self.read_at = Instant::now();
             self.note(read_ticks().unwrap_or_default());
         }

@@ -112,7 +112,8 @@ impl Dispatcher {
     /// replica's batch would wait another round for acknowledgements (rule `batches.acknowledged`).
     pub(super) fn maker_for_hedges(&mut self, now: Time, tag: Tag, pending: &Pending) -> Option<NodeIndex> {
         let is_early = self.turns.open.back().is_some_and(|turn| now < turn.began + turn.lasts / 2);
-        is_early.then(|| self.take_invitation(now, tag, pending))?
+        static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X").is_ok_and(|it| it.contains("nospread")));
+        (is_early || *OLD).then(|| self.take_invitation(now, tag, pending))?
     }
 
     /// Counts a call against the current invitation, if there is one and it can be sent there.

@@ -246,7 +246,7 @@ impl Tenant {
     /// `fair_share` is its part of the weights of the tenants that use the subnet. The block had no gas for an `excess` of this node's calls.
     pub(super) fn set_limits(&mut self, of: &Measures, fair_share: f64, excess: Option<usize>) {
         let call_work = self.work_of_usual_call();
-        let calls_min = CALLS_IN_FLIGHT_MIN * of.round_trip.div_duration_f64(SHORT_ROUND_TRIP).clamp(1.0, 4.0);
+        let calls_min = CALLS_IN_FLIGHT_MIN * of.round_trip.div_duration_f64(SHORT_ROUND_TRIP).clamp(1.0, if crate::probe::on("nofloor") { 1.0 } else { 4.0 });
         self.share.size = (fair_share * of.rate * of.flight_time).max(calls_min / of.nodes * call_work);
         self.share.per_second = fair_share * of.rate.max(of.nodes.recip()) * of.gain.max(SHARE_PART_MIN);
         self.floor.per_second = SHARE_PART_MIN * fair_share * of.rate_of_all / of.nodes;
