@@ -24,6 +24,8 @@ use super::tenant::{Amount, BYTE_TIME, Caller, Measures, Tenant};
 
 /// About how many round trips a batch needs from its sealing to its finalization, when nothing holds it up.
 const ROUND_TRIPS_TO_FINALIZE: u32 = 3;
+/// A wait for acknowledgements counts as usual for so many rounds at most, whatever the blocks' dates say.
+const ACKNOWLEDGING_ROUNDS_MAX: f64 = 2.0;
 /// What a block takes beyond this counts as a queue, so neither slow disks nor a false date can switch the window off.
 const SLOWNESS_MAX: Duration = Duration::from_millis(300);
 /// Every tenant's fair share is at least this, so that its owner can always reach its manager.
@@ -42,6 +44,8 @@ pub struct BlockReport {
     pub round_trip: Duration,
     /// From the making of the block before it until now.
     pub span: Duration,
+    /// Rule `batches.acknowledged`. The round before that, if this node's oldest batches were too large to be named without it.
+    pub acknowledging: Duration,
     /// How long its execution took.
     pub took: Duration,
     pub loads: BTreeMap<TenantId, TenantLoad>,
@@ -245,8 +249,9 @@ impl Window {
         let waited = self.flights.front().map_or(Duration::ZERO, |flight| now.since(flight.taken_at));
         self.measure(now, waited, block);
 
-        let usual = ROUND_TRIPS_TO_FINALIZE * block.round_trip;
-        let slowness = block.span.min(waited).saturating_sub(usual).min(SLOWNESS_MAX);
+        let acknowledging = block.acknowledging.min(self.rounds(ACKNOWLEDGING_ROUNDS_MAX));
+        let usual = ROUND_TRIPS_TO_FINALIZE * block.round_trip + acknowledging;
+        let slowness = (block.span + acknowledging).min(waited).saturating_sub(usual).min(SLOWNESS_MAX);
         // Any batch may just miss a block.
         let target = self.rounds(1.5).max(Duration::from_millis(100));
         let lifetime = self.rounds(4.0).max(Duration::from_secs(1));

@@ -22,7 +22,6 @@ pub(super) struct BlockSize {
 
 impl BlockSize {
     const USUAL: Self = Self { bytes: BLOCK_BYTES_MAX, calls: BLOCK_CALLS_MAX };
-    /// As much as the authors may seal in a round (rule `batches.seal`).
     pub(super) const LARGE: Self = Self { bytes: BLOCK_BYTES_MAX * 3 / 2, calls: BLOCK_CALLS_MAX * 3 / 2 };
 }
 
@@ -61,6 +60,11 @@ impl Pool {
     /// Takes the width that the subnet states.
     pub fn set_width(&mut self, width: Width) {
         self.crowding.is_widest = width.cores == Width::CORES_MAX;
+    }
+
+    /// The most bytes that this node would now put in a block.
+    pub fn block_bytes_max(&self) -> usize {
+        self.crowding.size_to_make().bytes
     }
 
     /// Takes a block that has been executed, with the number of its outcomes.

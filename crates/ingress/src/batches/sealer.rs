@@ -22,6 +22,7 @@ const WINDOW_ROUNDS_MAX: usize = 5;
 /// Times a node's batches: one a round, at the last moment that gets it into the next block.
 pub struct Sealer {
     author: NodeIndex,
+    nodes: usize,
     round_bytes_max: usize,
     /// How much may be sealed and not finalized. It bounds what peers must hold, and knows nothing of load.
     window: usize,
@@ -45,10 +46,10 @@ impl Sealer {
     /// For the batches that `author` seals, as one of so many `nodes`.
     pub fn new(author: NodeIndex, nodes: usize) -> Self {
         let (sealed_for, due, lead, last_salted) = Default::default();
-        let round_bytes_max = (BLOCK_BYTES_MAX * 3 / 2 / nodes).clamp(ROUND_BYTES_MIN, BLOCK_BYTES_MAX / 2);
         Self {
             author,
-            round_bytes_max,
+            nodes,
+            round_bytes_max: round_bytes_max(BLOCK_BYTES_MAX, nodes),
             window: USUAL_WINDOW_BYTES,
             backlog: 0,
             round_bytes: 0,
@@ -110,8 +111,9 @@ impl Sealer {
         bytes
     }
 
-    /// Takes a block that has been executed. The window widens as far as it is used.
-    pub fn executed(&mut self) {
+    /// Takes a block that has been executed, after which blocks may have `block_bytes`. The window widens as far as it is used.
+    pub fn executed(&mut self, block_bytes: usize) {
+        self.round_bytes_max = round_bytes_max(block_bytes, self.nodes);
         let widest = (3 * self.backlog)
             .max(4 * self.round_bytes)
             .clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);
@@ -123,4 +125,9 @@ impl Sealer {
         self.last_salted = now.max(self.last_salted + Duration::from_micros(1));
         self.last_salted.0 << u8::BITS | u64::from(self.author.0)
     }
+}
+
+/// Any n - f authors can fill a block, so it stays full while the other nodes trail and take no calls.
+fn round_bytes_max(block_bytes: usize, nodes: usize) -> usize {
+    (block_bytes * 3 / 2 / nodes).clamp(ROUND_BYTES_MIN, BLOCK_BYTES_MAX / 2)
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use tess_execution::{Executed, Summary};
 use tess_failpoints::Failpoint;
 use tess_ingress::{BlockReport, CheckedCalls, Refusal, TenantTerms};
-use tess_peers::RoundTrip;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::time_proof::TimeCall;
@@ -28,6 +27,17 @@ const OVERFULL_CELLS: usize = 64;
 /// So many in a row are more than a burst.
 const OVERFULL_BLOCKS: u64 = 3;
 
+/// What an executed block took.
+pub(crate) struct BlockTimes {
+    /// From the making of the block before it until its own, and until now.
+    pub(crate) period: Duration,
+    pub(crate) span: Duration,
+    /// Its execution.
+    pub(crate) took: Duration,
+    /// To a quorum.
+    pub(crate) round_trip: Duration,
+}
+
 /// Holds clients' calls from their arrival until the batcher takes them.
 pub(crate) struct Admission {
     me: NodeIndex,
@@ -38,6 +48,8 @@ pub(crate) struct Admission {
     taken: Vec<(CallId, SentWith, ConnectionId)>,
     /// This node's batches that have not been executed, and when each was sealed.
     sealed: VecDeque<(Arc<Batch>, Time)>,
+    /// [`BlockTimes::period`] of the last block.
+    last_period: Duration,
     congested_cells: BTreeSet<CellId>,
     /// The cells that the last block found unable to take calls.
     refusing_cells: BTreeSet<CellId>,
@@ -56,6 +68,7 @@ impl Admission {
             time_calls: VecDeque::new(),
             taken: Vec::new(),
             sealed: VecDeque::new(),
+            last_period: Duration::ZERO,
             congested_cells: BTreeSet::new(),
             refusing_cells: BTreeSet::new(),
             congested_tenants: BTreeSet::new(),
@@ -149,21 +162,25 @@ impl Admission {
         self.sealed.push_back((batch, now));
     }
 
-    /// Rule `admission.window`. The block `took` so long to execute, and the one before it was made a `span` ago.
+    /// Rule `admission.window`. Batches of over `unacknowledged_bytes_max` wait a round for acknowledgements, which is no queue.
     pub(crate) fn executed(
         &mut self,
         now: Time,
-        (span, took): (Duration, Duration),
-        round_trip: RoundTrip,
+        BlockTimes { period, span, took, round_trip }: BlockTimes,
+        unacknowledged_bytes_max: usize,
         executed: &Executed,
     ) {
         self.refusing_cells = executed.refusing.iter().copied().collect();
         let payload = &executed.summary.block.payload;
         let excess = if payload.is_empty() { BTreeMap::new() } else { self.excess(executed) };
+        let oldest = self.sealed.iter().take_while(|(_, at)| *at == self.sealed[0].1);
+        let is_large = oldest.map(|(batch, _)| batch.size()).sum::<usize>() > unacknowledged_bytes_max;
+        let acknowledging = std::mem::replace(&mut self.last_period, period) * is_large.into();
         let last = self.sealed.iter().rposition(|(batch, _)| payload.batches.contains(&batch.id()));
         let sealed_through = last.and_then(|last| self.sealed.drain(..=last).next_back()).map(|(_, at)| at);
-        let (round_trip, loads) = (round_trip.mean, executed.loads.clone());
-        self.calls.executed(now, &BlockReport { sealed_through, round_trip, span, took, loads, excess });
+        let loads = executed.loads.clone();
+        let report = BlockReport { sealed_through, round_trip, span, acknowledging, took, loads, excess };
+        self.calls.executed(now, &report);
     }
 
     /// Rule `admission.pace`. How many of this node's calls were too many for each tenant's gas. Calls are also turned away while another
