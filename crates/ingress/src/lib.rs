@@ -6,6 +6,7 @@
 mod admission;
 mod batches;
 mod call_map;
+pub mod probe;
 mod signatures;
 
 pub use admission::{

@@ -156,6 +156,7 @@ impl Admission {
         from: ConnectionId,
     ) -> Result<(), Rejection> {
         let cell = call.cell();
+        crate::probe::add(0, 1);
         let terms = self.tenants.get(&cell.tenant).ok_or(Rejection::UnknownCell(cell))?;
         let is_owner = || call.sender() == terms.owner;
         if terms.is_suspended && !is_veto(&call) {
@@ -181,6 +182,7 @@ impl Admission {
         let is_over_allowance = standing == Standing::Guest
             && self.guests.get(&cell.tenant).is_some_and(|limiter| !limiter.allows(now));
         if is_over_allowance || !self.queue.has_room(&call, standing, from) {
+            crate::probe::add(1, 1);
             return Err(Rejection::Overloaded);
         }
         let call = match pass {
@@ -328,6 +330,7 @@ impl Admission {
         if now >= self.next_expiry() {
             self.queue.shed(now, &mut self.refusals);
         }
+        crate::probe::add(2, self.refusals.len() as u64);
         std::mem::take(&mut self.refusals)
     }
 

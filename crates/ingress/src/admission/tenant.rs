@@ -155,6 +155,10 @@ impl Tenant {
         self.recent.gas
     }
 
+    pub(super) fn is_share_in_debt(&self) -> bool {
+        self.share.is_in_debt()
+    }
+
     pub(super) fn is_paced(&self) -> bool {
         self.pace.per_second.is_finite()
     }

@@ -198,6 +198,9 @@ impl Window {
     pub(super) fn allows(&mut self, tenant: TenantId) -> bool {
         let Some(tenant) = self.tenants.get_mut(&tenant) else { return true };
         let has_room = self.room.allows(self.in_flight) || tenant.is_within_share();
+        if !has_room {
+            crate::probe::add(if tenant.is_share_in_debt() { 13 } else { 12 }, 1);
+        }
         self.has_held_back |= !has_room;
         has_room && tenant.is_within_pace()
     }
@@ -213,6 +216,7 @@ impl Window {
     pub(super) fn admit(&mut self, now: Time, call: &SignedCall, caller: Caller) {
         let (id, amount) = (call.cell().tenant, Amount::of(call, caller));
         let heavy = if caller == Caller::Heavy { amount } else { Amount::default() };
+        crate::probe::add(if caller == Caller::Heavy { 4 } else { 3 }, 1);
         let work = self.tenants.entry(id).or_default().admit(amount, heavy);
         self.in_flight += work;
         self.room.spend(work);
@@ -249,7 +253,7 @@ impl Window {
         let waited = self.flights.front().map_or(Duration::ZERO, |flight| now.since(flight.taken_at));
         self.measure(now, waited, block);
 
-        let acknowledging = block.acknowledging.min(self.rounds(ACKNOWLEDGING_ROUNDS_MAX));
+        let acknowledging = block.acknowledging.min(self.rounds(ACKNOWLEDGING_ROUNDS_MAX)) * (!crate::probe::on("noack")).into();
         let usual = ROUND_TRIPS_TO_FINALIZE * block.round_trip + acknowledging;
         let slowness = (block.span + acknowledging).min(waited).saturating_sub(usual).min(SLOWNESS_MAX);
         // Any batch may just miss a block.
@@ -267,7 +271,7 @@ impl Window {
             .map(|time| (usual + time + self.rounds(1.0)).as_secs_f64());
         let own_work: f64 = self.tenants.values().map(Tenant::own_work).sum();
         let busy_seconds = self.busy_seconds.max(self.rounds(1.0).as_secs_f64());
-        let rate = if now < self.limited_until { own_work / busy_seconds } else { f64::INFINITY };
+        let rate = if now < self.limited_until && !crate::probe::on("nowindow") { own_work / busy_seconds } else { f64::INFINITY };
         // That extra round is too coarse to tell half a target from a whole one, and heavy callers take their room before a round's other
         // calls have entered. So theirs also closes quickly once calls are later than that.
         self.size_for_heavy =
@@ -292,6 +296,9 @@ impl Window {
             ceiling: self.ceiling,
             gas: self.tenants.values().map(Tenant::gas).sum(),
         };
+        crate::probe::add(9, waited.as_millis() as u64);
+        crate::probe::add(10, (100.0 * measures.gain) as u64);
+        crate::probe::add(11, rate.is_finite().into());
         for (id, tenant) in &mut self.tenants {
             let weight = self.weights.get(id).map_or(1, |weight| *weight).max(1) as f64;
             tenant.set_limits(

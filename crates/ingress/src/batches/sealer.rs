@@ -113,7 +113,7 @@ impl Sealer {
 
     /// Takes a block that has been executed, after which blocks may have `block_bytes`. The window widens as far as it is used.
     pub fn executed(&mut self, block_bytes: usize) {
-        self.round_bytes_max = round_bytes_max(block_bytes, self.nodes);
+        self.round_bytes_max = round_bytes_max(if crate::probe::on("noseal") { BLOCK_BYTES_MAX } else { block_bytes }, self.nodes);
         let widest = (3 * self.backlog)
             .max(4 * self.round_bytes)
             .clamp(USUAL_WINDOW_BYTES, WINDOW_ROUNDS_MAX * self.round_bytes_max);

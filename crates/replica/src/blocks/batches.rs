@@ -114,6 +114,8 @@ impl Batches {
         pending: &PendingRequests,
         out: &mut Outbox,
     ) {
+        tess_ingress::probe::add(5, 1);
+        tess_ingress::probe::add(8, room as u64 >> 10);
         while room > 0 && admission.has_calls() {
             let calls = admission.take(now, room, pending);
             if calls.is_empty() {
@@ -122,6 +124,9 @@ impl Batches {
             room = room.saturating_sub(self.sealer.note_sealed(&calls));
             let batch = Batch::seal(self.sealer.next_salt(now), &calls, &[], &[]);
             admission.sealed(now, self.spread(now, batch, out));
+        }
+        if admission.has_calls() {
+            tess_ingress::probe::add(if room == 0 { 6 } else { 7 }, 1);
         }
     }
 
