@@ -162,6 +162,7 @@ pub(super) struct Pending {
     pub(super) deadline: Time,
     /// When it last went to a replica.
     pub(super) sent: Time,
+    pub(super) first: Option<u8>,
     /// Rule `nonce.lost`. When a call last had its sender's nonce read, or else when it started.
     pub(super) nonce_read: Time,
     /// When to look at it again. Any other timer that names it is void.
@@ -199,6 +200,7 @@ impl Pending {
             made: now,
             deadline,
             sent: now,
+            first: None,
             nonce_read: now,
             wake: Time::NEVER,
             copies: 0,

@@ -118,6 +118,9 @@ impl Split {
         for next in STAGES.map(|(stage, _)| last.reached_by(stage, 0.5)).into_iter().chain([verified]) {
             parts.push(next - std::mem::replace(&mut at, next));
         }
+        if std::env::var_os("X_DUMP").is_some() && verified - due > if kind == Kind::Hold { 240.0 } else { 560.0 } {
+            eprintln!("SLOW {} {due:.0} {:.0} {} {}", kind.name(), verified - due, places.iter().zip(&way).map(|(p, b)| format!("{}:{}@{:.0}+{:.0}", p.0, p.1, b.made - due, b.reached_by(Stage::Shared, 0.5) - b.made)).collect::<Vec<_>>().join(","), outcome.certified_height);
+        }
         let crossing = |i: usize| {
             ([places[i - 1].0, places[i].0], way[i].made - way[i - 1].reached_by(Stage::Shared, 0.5))
         };
