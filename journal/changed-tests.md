@@ -1,5 +1,7 @@
 # Tests that were changed after they failed
 
+**A record** of the tests that were changed after they failed, and not a decision.
+
 When a fault test fails, the system is presumed wrong. Three times the author changed the test instead, so someone who wrote neither
 the test nor the change checked each. None hid a fault of the system, but one was looser than it had to be, for a wrong reason.
 

@@ -1,5 +1,7 @@
 # Coming back on cold state
 
+**Current.**
+
 ## The question
 
 A node that was restarted, paused or wiped must overtake a subnet that takes 7,500 calls a second, on a state of twelve times its memory. What holds it back? One disk gives about 60,000 reads a second,

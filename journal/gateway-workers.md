@@ -1,5 +1,7 @@
 # A gateway with worker processes
 
+**Current.**
+
 ## The problem
 
 [Threads](gateway-threads.md) made one busy gateway cheap, but a process on our machines may open 20,000 files. So the launch still needed over 100 processes, each a whole gateway with its own cache, pool and check of

@@ -1,5 +1,7 @@
 # Memory by size: why a node grew with its age (bugs 3300 and 1926)
 
+**Current.**
+
 ## The problem
 
 With its cache full, [a node grew from 586 to 710 MiB](age.md) between minutes 9 and 29 of a sale. No gauge grew. Earlier rounds had blamed pools of threads and the unused parts of huge pages, and both guesses were wrong.

@@ -1,5 +1,7 @@
 # Rounds stretched on a machine that was two thirds idle
 
+**Current.**
+
 **The problem.** In a quarter of the launch with `chaos`, the nodes used 11.5 of 32 cores, and the pace still stood at 59 to 69 ms for ten seconds. A buy takes five or six rounds, so that is 50 to 100 ms of its wait.
 The thread that votes ran for 10.4% of the time and was queued for 10.8%, and [the pace stretches](stretching.md) from a ratio of 1.2. Thirteen nodes wake for one message at once, so they queue however long the rounds are.
 Compilers ran beside that sale at idle priority, and may have added to it.

@@ -1,5 +1,7 @@
 # What stopped one subnet
 
+**Current.**
+
 Version 10 had holds of 14 to 19 s in `onsale --subnets 1 --scale 0.5`, with a quarter of the cores idle. 9ec18d6 had carried that load within 500 ms.
 Unless it says otherwise, each figure is one run on a 32-core EPYC VM that also ran builds, and a wait is a hold's p99 in the worst window.
 

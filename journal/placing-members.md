@@ -1,5 +1,7 @@
 # Members on a new subnet
 
+**Current.**
+
 **The problem.** A name's hash picked its *home* from [a family's fixed list of subnets](cell-life.md#names). So an added subnet took no member of an existing family, and a hot or full subnet could not be relieved.
 An owner should say where new members go, while names still find the old ones, and no name may ever have two cells.
 

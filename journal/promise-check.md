@@ -1,8 +1,10 @@
 # The promises, checked by an outsider
 
+**A record** of the outside checks of the promises, and not a decision.
+
 The standard on-sale is one shape of traffic under four schedules, and the system grew up with it. This check was made by
 someone who had written none of the system. It listed [the promises](../docs/reference/promises.md) again from the documents, and
-wrote [the gauntlet](../testing/gauntlet/README.md) to press on them with other shapes. Repeat it after the last fixes of
+wrote [the gauntlet](../testing/drills/gauntlet.md) to press on them with other shapes. Repeat it after the last fixes of
 any release:
 
     cargo xtask gauntlet --out DIR

@@ -1,5 +1,7 @@
 # The first second of chaos
 
+**Current.**
+
 **The problem.** A quarter of the launch with `chaos` had holds of 285, 331 and 296 ms, and buys of 686, 661 and 614, where 300 and 650 are needed. We had put that down to failed turns and split rounds, which only consensus could shorten.
 
 ## What the slow calls waited for

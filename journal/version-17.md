@@ -1,5 +1,7 @@
 # What version 17 costs
 
+**A record** of version 17's runs, and not a decision.
+
 **The question.** Is the sale faster or slower than with version 16: when calm, with faults, and with more load than one machine can serve in time?
 
 **Method.** 37eb8d4c (version 16) and 08157058 (version 17) ran in turn, three times each, on a 32-core EPYC VM that ran nothing else, with the quick profile and no warm-up. Each run was these three sales, with that commit's own driver:

@@ -1,6 +1,6 @@
 # The waiting room
 
-Current. It replaces the three subscriptions that each page of [the box office](box-office.md) held.
+**Current.** It replaces the three subscriptions that each page of [the box office](box-office.md) held.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What stands in the way of Cost, Overload and World
 
+**Current.**
+
 Each figure is one run with the quick profile, on a machine that others used too, unless it says otherwise.
 
 ## Cost: no third to take

@@ -1,5 +1,7 @@
 # Where the launch's time goes
 
+**A record** of where the launch's time goes, and not a decision.
+
 ## The question
 
 What does a hold wait for at the launch's full size, how far is that from the hardware's limit, and what gives way first under faults and under four times the load?
