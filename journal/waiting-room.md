@@ -174,9 +174,9 @@ The pool's log then showed no refusal of any acknowledgement. They left in burst
 | shared machine, the tests' profile: as it was | 1.5 s | 2,541 |
 | no pause after a scan that has found new entries | 1.3 s | 2,426 |
 | four cores for everything, the quick profile: as it was | 1.9 s | 1,864 |
-| **a scan waits up to 300 ms for a place, and reads on** | 1.2 s | 2,153 |
+| a scan waits up to 300 ms for a place, and reads on (358fb7c2) | 1.2 s | 2,153 |
 
-The second row was a wrong guess, and is not kept: a scan that finds no room begins nothing, so it still paused. The last row has not been run on a whole machine, so **3,000 is still not shown.** Its cost is that a retry waits for the scan to get through a backlog.
+The second row was a wrong guess, and is not kept: a scan that finds no room begins nothing, so it still paused. **The last row was merged, and then taken out.** A second reader saw that its scan never ends while new entries keep the backlog full, so a charge that had met one 503 might never be tried again, and the scan's memory would grow. Ending each scan after about 2 s should mend that, but has not been tried. So **3,000 is not reached.**
 `rates.ts` itself allows only about 4,000 orders a second, and its one thread is also the provider. So 3,000 needs a tail of 0.8 s, or a longer run. The queue's highest pace is 1,000 turns a second, so no sale needs that rate.
 
 ## The other drills, and what is left

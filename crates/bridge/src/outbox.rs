@@ -24,7 +24,7 @@ use tess_session::Session;
 use tess_session::names::{NoSuchName, SharedName};
 use tokio::sync::Semaphore;
 use tokio::task::{self, JoinHandle};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use self::attempt::{Entry, Progress};
 use self::payer::Payer;
@@ -37,8 +37,6 @@ use super::webhook::Webhook;
 
 /// A scan pauses for this long at its end, and after every [`ATTEMPTS_MAX`] entries or so that have no attempt under way.
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);
-/// While first attempts end at least this often, a scan waits for their room. The next scan would have to read past all that are under way.
-const ROOM_WAIT_MAX: Duration = Duration::from_millis(300);
 const LOOK_UP_INTERVAL: Duration = Duration::from_secs(5);
 /// This many first attempts may be under way, and as many repeats. An entry that waits for its next attempt counts as neither.
 const ATTEMPTS_MAX: usize = 1024;
@@ -151,7 +149,6 @@ impl Outbox {
         }
         let (prefix, origin) = (self.check(&module)?.0.prefix(), self.origin_of(cell).await?);
         let (mut unread, mut read_since_pause) = (with_row(cell, &[Keys::Prefix(&prefix)]), 0);
-        let mut waits_for_room = true;
         'pages: while unread.len() > 1 {
             if read_since_pause >= ATTEMPTS_MAX {
                 read_since_pause = 0;
@@ -170,9 +167,6 @@ impl Outbox {
             for (key, value) in page.entries {
                 // A slice of the page would keep all of it in memory.
                 let key = Bytes::copy_from_slice(&key);
-                if waits_for_room && by_key.get(&key).is_none_or(|delivery| !delivery.is_repeat) {
-                    waits_for_room = timeout(ROOM_WAIT_MAX, self.room_for_firsts.acquire()).await.is_ok();
-                }
                 let is_past_all = by_key.last_key_value().is_none_or(|(last, _)| *last < key);
                 if is_past_all && self.room_for_firsts.available_permits() == 0 {
                     break 'pages;
