@@ -1490,3 +1490,19 @@ Neither is a fault test.
 |---|---|---|
 | `leaves_keep_their_bytes…` | Two laps for four, and 20 seeds for one | [The code now has that bound](memory-by-size.md#two-laps-are-enough) |
 | `the_lowest_blocks_are_taken…` | It asserts `lowest()` in each round. `a_taker_gets_what_is_left…` plays it again, and grows only when the blocks have run out | That case had been lost |
+
+## A second reader, from 5b45ca46 to da25e73c
+
+A model that wrote none of these changes read every one that takes a line out of a test or a drill.
+
+| Change | Verdict |
+|---|---|
+| A sale on separate machines waits up to 180 s for every node to have the layout | **A fault test's start is easier,** and that came after `chaos` had twice broken P7. It is justified, since those sales had five faulty nodes, and its faults and limits are the same. When the wait runs out it only warns, where the run should be void |
+| `crowd` has eight players, for four | **A fault test, changed after a miss.** Its faults and limits are the same, and the servers have no less load. But the figure that missed is easier, since it includes the players' own queue |
+| A worker that is killed | Stricter |
+| Certificates and HTTP/2 with workers, and `exchanges.json` | As strict |
+| The slabs' laps, and vacancies | Stricter. Two laps are now a proven bound, and the blocks run out again |
+| `failed_rounds_over_long_distances…` | New. Its load changed twice before it was merged, and its assertion did not |
+| The citations of rules, the manual's commands for a backup, old data and `renumbering` | As strict, or stricter |
+
+That reader also saw that a new gauge read a row in every block, before `an_empty_round_keeps_to_its_counts` failed for it. The gauge now takes the router's flag, and the bound is unchanged.
