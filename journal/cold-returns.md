@@ -116,6 +116,19 @@ The times run from the node's first line until it serves. Finding 9's own gain i
 | The same with `chaos`, 90 s | 12,406 | **No promise was broken,** and all was answered. Four nodes were wiped, so the quorum needed a machine that lost 46% of its CPU, and took 253 µs a message. The wiped ones did not serve within the sale |
 | 4 nodes, 1.6 GB, a wipe on 300 Mbit/s | 19,397 | **It served after 84.6 s** (78 allowed), with one download of 62 s. It replayed 17,000 to 28,000 calls a second on a sound machine. The quorum needed one that lost 36% of its CPU, and whose reads took 2 to 5 ms. That slowed the sale, and so shortened the replay |
 
+## The same sales with the merged code
+
+da25e73c, on other machines of 8 cores, which lost 4 to 9% of their CPU on average. Once each. Every event was answered, and every record passed.
+
+| Sale | Hold: median; worst p99 | Aim | |
+|---|---|---|---|
+| 13 nodes, 3.1 GB, 120 s | 168; 353 | 500 | The restart took 3.9 s |
+| The same with `chaos`, 90 s | 254; **1,814** | 1,000 | Only the seconds from 80 to 84 passed 1,000. Four of 44 catch-ups were late |
+| 4 nodes, 1.6 GB, a wipe on 300 Mbit/s | 174; **1,381** | 1,000 | The node served after **93 s** (78) |
+| 13 nodes, 1.6 GB, 300 Mbit/s with 0.1% lost, and the world's sites | 786; **1,793** | 1,250 | Two machines lost 25 and 34% of their CPU. A typical second had a p99 of 1,030 |
+
+Their holds had taken 12 and 19 s with faults when the quorum needed a machine that lost about 40% of its CPU.
+
 ## What stands in the way
 
 - **A bare quorum goes at the pace of its slowest machine.** Both misses above are that. On such a machine blocks took 95% of the time while the state's thread ran for 30% of it, so they mostly waited for dry runs.

@@ -151,6 +151,25 @@ All were answered, and every record passed. The TLS column is one driver's, in s
 
 The 12 s at the start of one busy gateway were not reproduced, and still have no cause.
 
+### The whole launch
+
+da25e73c ran on 26 hosts, 32 gateway hosts and 32 drivers of 8 cores, for 60 s. **The line is missed, but every event of 1.93 million buyers was answered, and both records passed.** Each row is one run.
+
+| | Look: median; worst p99 | Hold | Buy | Connections | Dials | Gateways' cores | Yardsticks an event (4) |
+|---|---|---|---|---|---|---|---|
+| calm (250, 500, 1,000) | 95; **890** | 312; **1,384** | 630; **1,319** | 2.02 million | 3.2 million | 41.1 | **7.0** |
+| `chaos`, and slow gateways (500, 1,000, 2,000) | 109; **1,340** | 435; **2,497** | 793; **3,035** | 2.83 million | 5.4 million | 46.7 | **8.0** |
+
+Version 13 had holds of 504 and 1,624 with 62 cores, in 288 gateways on other machines. So gateways take a third less CPU, and **the waits are worse.** The two have not run in turn.
+
+- All three kinds of machine lost 15 to 20% of their CPU on average, and the worst 40 to 67%. Otherwise they were 41 to 56% idle.
+- The calm sale's holds had a p99 of 1,200 to 1,900 in most of the first 16 s, while most events were a buyer's first, and of 430 to 690 in most of the last 30. The median driver's worst window was 923, and the worst driver's 2,653.
+- Buyers dialled 1.7 times each. We did not time their steps, so we cannot say how much of the tail is the drivers' own.
+
+**The first try was lost to one driver's machine.** It was denied 55% of its CPU from the first second, and its tunnel then dropped most packets: 65,000 SYNs a second were sent again, and other machines could not reach it.
+That driver never ended, although its grace had, so no record was gathered. The second sale then met the same machine, and the two cost 125 core-hours. The other 31 drivers had answered everything, with worst holds of 673 to 1,313, and 709 at the median. We replaced that machine, and played the same plans again.
+So a driver whose own network fails still hangs, which may be what lost [the run of a million](seventy-six-subnets.md#a-million).
+
 ## Rush again
 
 | | Machine | Best rate | Worst 5 s (90%) | Connected buyers' p99, of their limit | All served (110 s) |
@@ -167,7 +186,7 @@ The profiles of the ramp's top and of the rush have the same shares: 35% kernel,
 
 ## Next
 
-1. The whole launch, calm and with `chaos` and slow gateways, on 26 hosts, 32 gateway hosts and 32 drivers. A host then has only one replica of a subnet, so one that is short of CPU should matter less. Does the line hold there?
+1. Time a new buyer's steps in the whole launch, whose first 16 s are far worse than an eighth's.
 2. [Bug 3544](bugs/bug-3544-requests-wait-behind-a-crowd-that-leaves.md), and then `rush` and `hostile` on a quiet machine.
 3. Let a first *call* travel with the WebSocket's upgrade, as a first read does. That is 39 ms of every cold hold, and the largest step that is left at the edge. It changes the API and both clients.
 4. A buyer who has waited long sends four reads for two looks: a ping, and its early read again.
