@@ -156,10 +156,40 @@ A node's threads ran for 0.60 cores, 0.13 of that in the kernel, and were queued
 
 **Hints take 46 ms off a typical hold, and as much off the worst window.** The limit fell by 32, so a hold still takes 2.4 times the limit.
 
+## After the window's allowances
+
+The question was whether [the last changes to admission](one-show.md#the-window-against-no-window) and to [the first second of chaos](the-first-second-of-chaos.md) cost the full launch anything, and how it now bears bots.
+da25e73c ran for 60 s on another set of such VMs, once each, with the seeds 91401 to 91403. Every event was answered, every record passed, and none of 205 catch-ups was late. No older build ran on this set, so it shows no change's gain.
+
+| A hold's step: typical; slowest 1% | Kind | Limit | Calm | Chaos |
+|---|---|---|---|---|
+| the client gathers calls | waiting | 0 | 3; 4 | 3; 11 |
+| until its block is made | sending 16, then waiting | 32 | **70; 171** | 81; 226 |
+| the block and its batches arrive | sending | 16 | 23; 43 | 23; 32 |
+| the vote is synced | disk | 0.5 | 4; 5 | 4; 4 |
+| votes to notarize | sending | 16 | 20; 22 | 22; 52 |
+| votes to finalize, and to confirm | sending and disk | 17 | **41; 69** | 44; 64 |
+| the checkers' word, and earlier blocks | waiting | 0 | 0; 2 | 0; 1 |
+| execution | computing | 0 | 8; 20 | 9; 16 |
+| the header is synced, and its shares travel | disk and sending | 17 | 28; 34 | 32; 73 |
+| the proof, the reply and its check | sending and computing | 0 | -1; 13 | 4; 48 |
+| **a hold** | | **98** | **197; 383** | 223; 526 |
+| **a crossing buy** | | **261** | **547; 908** | 596; 1,092 |
+| of that, until its slices are in the far blocks | sending 32, then waiting | 64 | 145; 360 | 155; 359 |
+| worst window's p99: hold, buy | | | 384, 918 | 538; 1,128 |
+| a median block is executed by half, 90% and all | | | 95, 108, 124 | 99, 123, 542 |
+| and certified | | | 122, 129, 143 | 129, 136, 150 |
+| hosts computed; waited for the disk; were denied; waited for messages | | | 36; 2.7; 16; 45% | 38; 2.5; 13; 46% |
+
+With `--bots`, holds took 484 and buys 1,203, and the nodes 72 cores where the calm sale took 49.
+
+**A typical hold takes twice the limit, and the slowest 1% take 3.9 times.** The last machine was a slower one: it lost 56% of its CPU, and had the last node of 63% of its blocks. The subnet with a double share had 57% of the slowest holds.
+
 ## What stands in the way
 
-1. **The way into a block** is still 51 ms over its limit. A round takes 62 ms where two trips are 32, and half of that difference is waited here.
+1. **The way into a block** is 38 ms over its limit, and 139 in the tail. A round takes 57 ms where two trips are 32, and a call that misses its block waits a whole one.
 2. **The third vote,** whenever one machine of 13 is slow. [Bug 28](bugs/bug-28-later-liar.md) argues that one quorum cannot be enough.
-3. **Each trip takes 6 to 11 ms more than the wire,** and each sync 5, on hosts that four nodes share.
-4. **A buy's slices** take 166 ms against 64.
-5. **One subnet's limit.** With a machine for each node it answers [about 100,000 calls a second](one-show.md).
+3. **Each trip takes 4 to 8 ms more than the wire,** and each sync 4, on hosts that four nodes share.
+4. **A buy's slices** take 145 ms against 64.
+5. **One subnet's limit.** With a machine for each node it answers [116,000 to 135,000 calls a second](one-show.md).
+6. **A new buyer's first event,** which [makes the launch with separate buyers miss](gateway-workers.md#the-whole-launch).
