@@ -1026,3 +1026,59 @@ Not timed: `dev`, `resend`, `gateway` and `govern complete-recovery`.
 `many-subnets`, the gauntlet, new seeds, the drills, and these lists on a later commit than 5b45ca46.
 
 The next steps are the whole list on a quiet machine, with `black1` and `strag4` read first, and then `admit` and reads with a limit.
+
+## After the last change
+
+A reader who wrote none of the system judged 269 runs of the programs of da25e73c. The machine's load was 25 to 94 on 32 cores, partly from work at the lowest priority.
+**No run lost a saved call, gave a wrong value or showed a second root. One further run found [a fault of the gateway](#updates-after-a-subscriptions-end).**
+
+| Runs | Played | Passed at once | Outdated, and passed once mended |
+|---|---|---|---|
+| for version 17 | 18 | 16 | 2 |
+| the older runs | 44 | 44 | |
+| the two reviews' scripts | 199 | 198 | 1 |
+| taking over what version 15 wrote | 8 | 8 | |
+
+All 46 controls were caught. No run missed a wait. `black1` and `strag4` passed on version 17 for the first time, with longest waits of 2.4 and 2.1 s, where 5 are promised.
+The list was stopped after 30 runs, all of which had passed, because it took the low-priority work for a full machine and started no more. The other 239 were played from their start.
+
+### The three failures
+
+| Run | First try | Cause | Second try, with the same seed |
+|---|---|---|---|
+| `chaos` | "a gateway has outlived its worker", twice, and nothing else | Since 0a68365b a gateway replaces a worker and lives on, as its page says | passed, with 2 workers killed |
+| `hintliars` | the same, five times | the same | passed, with 6 workers killed |
+| `bridge-says-422-though-money-moved` | ended before its verdict | It reads the bridge's page, which 99bdb5fc moved | passed with the new path. The bridge answers 424 |
+
+The check now demands that the gateway does not exit and keeps its other workers. A new worker must be there within 2 s of a kill, which was the shortest time that the old check gave the gateway to exit, or within 6 s of a stop.
+Each killed worker was replaced in 0.52 s or less. The faults, their timing and the seeds are unchanged. Nobody else has read these two changes yet.
+
+### Updates after a subscription's end
+
+Both seeds only kill workers. So `hintliars` was played once more, with every struck worker stopped instead. Two that stayed stopped for over 4 s were replaced after 4.2 and 4.3 s. **That run failed X12, and was not repeated.**
+
+A worker was stopped for 3.7 s. When it woke, one subscription got five updates with `Unavailable`, and then 72 more states over 33 s. [The API](../docs/reference/api.md#subscriptions) says that a rejection ends a subscription. The states were certified and in order.
+
+The cause, by reading, is the fix of [bug 3261](bugs/bug-3261-a-state-grew-old-between-threads.md). The connection's thread turns an update that has waited for 2 s into a refusal, but does not tell the main thread, which keeps the subscriber.
+A client that believes the refusal subscribes again. The old subscription goes on sending, and holds one of the socket's 64 places. By reading, the Rust client unsubscribes when a stray update comes. **This was not fixed when the check ended.**
+
+### A second reading of the mended scripts
+
+The changes under [Scripts that were outdated](#scripts-that-were-outdated) were read line by line. All 63 runs of the two earlier lists keep their arguments and seeds.
+Most changes only follow a new command, name, layout or wording, and are as strict as before. So is the search for a cell that the controls can spoil. The step that proves all rows is stricter, since running out of time now always fails. **These check less than they did:**
+
+| Script | What it no longer checks |
+|---|---|
+| `guard4`, `guard13` | They are as strict as on version 16, but leave out the later step in which every node proves every row in 60 s. Each was played once more with that step, and 420 s for it. All nodes proved the same rows, in 56 s for `guard13`, and **78 s for `guard4`, which would still miss the 60 s** |
+| `subnet-of-another-version-is-added` | Any failure of the ceremony counts as the refusal. Here it was a wait of 20 s for nodes of the older version, so `govern submit` is never reached |
+| three scripts of what an added subnet inherits | Through the same change, they would pass if the ceremony failed. It did not: two logs show the added subnet, and one more run showed it for the third |
+| `activation-moves-only-some-subnets` | It orders and activates with version 15's `tess`, so it does not try version 17's |
+| `bridge-needs-every-subnet` | It gives the cell's id. With a name the bridge now waits, as the changelog says, so the original case is no longer promised |
+| the 11 that upgrade from version 9 or 12 | Version 15 stands in, as said above |
+
+### Not played
+
+- `many-subnets`, the timings of each command, the new user's walk, and the reviews' eight longer scripts that are in no list.
+- A listed run that stops a worker. There is none, and there should be one.
+- Two later changes of code: e66a4fcf, to how a suspected restore is read, and ab878367, to an outbox's scan.
+- The gauntlet, the drills and the simulator, which are no part of this check.
