@@ -144,3 +144,8 @@ may pause for 15 s, not 5, since it may have to mend its states first; the searc
 
 There is one tenant. At first links had no bandwidth, work cost nothing, and each liar followed a script.
 [Liars that adapt](adaptive-liars.md) tells what that hid, and what has changed.
+
+## Seed 170500617
+
+The observer reported that an honest node had confirmed a block that was not final. No replica had signed that vote. A liar had, and the dead branch's network withheld it. Ten seconds later the liar's seat went to a newcomer,
+and the network then released the vote through `inject`, which showed it to the observer again, now as the newcomer's. A withheld message is now judged once, when it is sent. The seed is among those that every run of the tests plays.

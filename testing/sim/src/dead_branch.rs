@@ -74,7 +74,9 @@ impl DeadBranch {
             sim.start([self.victim]);
         }
         let due = network.withheld.len().min(8);
-        network.withheld.drain(..due).for_each(|(from, message)| sim.inject(from, self.victim, &message));
+        for (from, message) in network.withheld.drain(..due) {
+            sim.deliver_withheld(from, self.victim, &message);
+        }
         due > 0
     }
 }

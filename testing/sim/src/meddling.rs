@@ -147,6 +147,11 @@ impl Sim {
     pub fn inject(&mut self, from: usize, to: usize, message: &PeerMessage) {
         let node = &self.nodes[from];
         self.observer.sent(self.now, node.identity.node, node.conduct(), message);
+        self.deliver_withheld(from, to, message);
+    }
+
+    /// The same for a message that the observer judged when it was sent. Its sender's seat may since have gone to another node.
+    pub(crate) fn deliver_withheld(&mut self, from: usize, to: usize, message: &PeerMessage) {
         let (encoded, is_bulk) = (Arc::new(encode(message)), message.is_bulk());
         let transfer =
             Transfer { from, to, bytes: encoded.len(), is_bulk, copies: 1, is_sender_unlimited: true };
