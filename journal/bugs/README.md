@@ -707,3 +707,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3580 | [admission took ordinary waits for a queue](bug-3580-the-window-took-waits-for-a-queue.md) |
 | 3600 | [a restore from before a family came left its names refused](bug-3600-a-restore-from-before-a-family.md) |
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
+| 3660 | [a gateway sent updates after it had ended their subscription](bug-3660-updates-after-a-subscriptions-end.md) |

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hyper::Uri;
 use tess_client::clock;
 use tess_protocol::SubnetId;
-use tess_protocol::api::{Rejection, Request, Response};
+use tess_protocol::api::{Request, Response};
 use tess_server::{
     CertificateBytes, Dials, Limits, Proxies, Server, ServerCertificate, Service, SessionId, TlsAcceptor,
     parameter,
@@ -19,14 +19,13 @@ use tess_server::{
 use tokio::sync::{Notify, mpsc};
 use tokio::{task, time};
 
+use crate::late_states::LateStates;
 use crate::metrics::{self, Samples};
 use crate::pacer::Pacer;
 
 /// While this much of its requests waits for the main thread, a thread reads no socket.
 const WAITING_BYTES_MAX: usize = 2 << 20;
 const PAUSE_POLL: Duration = Duration::from_millis(1);
-/// The main thread judges whether a state is current. That holds no longer if its batch has waited for this long, as in a suspension.
-const HANDOVER_MAX: Duration = Duration::from_secs(2);
 
 /// What a connection thread tells the main thread.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -110,6 +109,7 @@ struct Inbox {
     counted_bytes: Cell<u64>,
     sent_bytes: Unhandled,
     has_inputs: Notify,
+    late_states: RefCell<LateStates>,
 }
 
 impl Unhandled {
@@ -131,22 +131,6 @@ impl<T> Batch<T> {
     }
 }
 
-impl Batch<Output> {
-    /// Its outputs, with refusals in place of states that may have grown old.
-    fn take(&mut self, now: Instant) -> impl Iterator<Item = Output> {
-        let is_late = now > self.made_at + HANDOVER_MAX;
-        self.messages.drain(..).map(move |mut output| {
-            if let Output::Respond(_, Response::Read(_, state) | Response::Update(_, state)) = &mut output
-                && is_late
-                && state.is_ok()
-            {
-                *state = Err(Rejection::Unavailable);
-            }
-            output
-        })
-    }
-}
-
 impl<T> Drop for Batch<T> {
     fn drop(&mut self) {
         self.total.0.fetch_sub(self.bytes, Ordering::Relaxed);
@@ -158,7 +142,7 @@ impl ConnectionThread {
     pub(crate) async fn run(mut self, pacer: Arc<Pacer>) {
         let server = Server::new(self.limits);
         server.expect_proxies(self.proxies);
-        let (inputs, bytes, counted_bytes, sent_bytes, has_inputs) = Default::default();
+        let (inputs, bytes, counted_bytes, sent_bytes, has_inputs, late_states) = Default::default();
         let (certificate, acceptor) = self.tls.map(|tls| (tls.certificate, tls.acceptor)).unzip();
         let inbox = Rc::new(Inbox {
             server: server.clone(),
@@ -168,11 +152,13 @@ impl ConnectionThread {
             counted_bytes,
             sent_bytes,
             has_inputs,
+            late_states,
         });
         task::spawn_local(server.serve_dials(self.dials, acceptor, inbox.clone()));
         task::spawn_local(inbox.clone().send_batches(self.inputs, pacer));
         while let Some(mut batch) = self.outputs.recv().await {
-            batch.take(clock::now()).for_each(|output| inbox.perform(output));
+            let waited = clock::now().saturating_duration_since(batch.made_at);
+            batch.messages.drain(..).for_each(|output| inbox.perform(output, waited));
         }
     }
 }
@@ -209,9 +195,13 @@ impl Inbox {
         inputs.push(input);
     }
 
-    fn perform(&self, output: Output) {
+    fn perform(&self, output: Output, waited: Duration) {
         match output {
+            Output::Respond(session, _) if !self.server.is_open(session) => {}
             Output::Respond(session, response) => {
+                let tell = |request| self.push(Input::Requests(session, vec![request]));
+                let screened = self.late_states.borrow_mut().screen(session, response, waited, tell);
+                let Some(response) = screened else { return };
                 self.server.respond(session, &response);
                 if matches!(response, Response::Update(..)) && !self.server.has_room(session) {
                     self.push(Input::Full(session));
@@ -239,6 +229,7 @@ impl Service for Inbox {
         let received = self.server.traffic().received_bytes;
         let encoded = (received - self.counted_bytes.replace(received)) as usize;
         self.bytes.update(|bytes| bytes + encoded + size_of_val(&requests[..]));
+        self.late_states.borrow_mut().requested(session, &requests);
         self.push(Input::Requests(session, requests));
         self.pause_if_behind();
     }
@@ -248,38 +239,7 @@ impl Service for Inbox {
     }
 
     fn closed(&self, session: SessionId) {
+        self.late_states.borrow_mut().closed(session);
         self.push(Input::Closed(session));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tess_fair::Origin;
-    use tess_protocol::{Proof, decode};
-
-    use super::*;
-
-    #[test]
-    fn states_that_waited_between_the_threads_through_a_suspension_are_refused() {
-        let session = SessionId { origin: Origin { address: 1, is_named: false }, number: 0 };
-        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Vec::new().into() };
-        let responses = |state: Result<Proof, Rejection>| {
-            [
-                Response::Read(0, state.clone()),
-                Response::Update(1, state),
-                Response::Read(2, Err(Rejection::Overloaded)),
-            ]
-        };
-        for (seconds, state) in [(1, Ok(proof.clone())), (20, Err(Rejection::Unavailable))] {
-            let outputs = responses(Ok(proof.clone())).map(|it| Output::Respond(session, it));
-            let mut batch = Batch::new(clock::now(), outputs.into(), 0, &Unhandled::default());
-
-            let taken = batch.take(batch.made_at + Duration::from_secs(seconds)).map(|output| match output {
-                Output::Respond(_, response) => response,
-                _ => unreachable!(),
-            });
-
-            assert_eq!(Vec::from_iter(taken), responses(state));
-        }
     }
 }

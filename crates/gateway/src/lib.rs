@@ -18,6 +18,7 @@ mod connection_thread;
 mod deliveries;
 mod feeds;
 mod gateway;
+mod late_states;
 mod metrics;
 mod outboxes;
 mod pacer;
