@@ -1,5 +1,6 @@
 //! Refuses the states that have waited too long between the main thread and a connection's.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tess_protocol::api::{Rejection, Request, Response, Tag};
@@ -13,7 +14,7 @@ const HANDOVER_MAX: Duration = Duration::from_secs(2);
 /// The subscriptions that a connection thread has ended. The main thread goes on updating each until it hears of that.
 #[derive(Default)]
 pub(crate) struct LateStates {
-    ended: Map<SessionId, Vec<Tag>>,
+    ended: Map<SessionId, BTreeSet<Tag>>,
 }
 
 impl LateStates {
@@ -29,7 +30,7 @@ impl LateStates {
         match response {
             Response::Update(tag, _) if self.ended.get(&session).is_some_and(|it| it.contains(&tag)) => None,
             Response::Update(tag, Ok(_)) if is_late => {
-                self.ended.entry(session).or_default().push(tag);
+                self.ended.entry(session).or_default().insert(tag);
                 tell(Request::Unsubscribe(tag));
                 Some(Response::Update(tag, Err(Rejection::Unavailable)))
             }
@@ -40,10 +41,11 @@ impl LateStates {
 
     /// A client may subscribe again with the same tag.
     pub(crate) fn requested(&mut self, session: SessionId, requests: &[Request]) {
-        if let Some(tags) = self.ended.get_mut(&session) {
-            tags.retain(|tag| {
-                !requests.iter().any(|it| matches!(it, Request::Subscribe(new, _) if new == tag))
-            });
+        let Some(tags) = self.ended.get_mut(&session) else { return };
+        for request in requests {
+            if let Request::Subscribe(tag, _) = request {
+                tags.remove(tag);
+            }
         }
     }
 
