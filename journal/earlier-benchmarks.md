@@ -375,3 +375,105 @@ Every event was answered, and no promise was broken. **The line One show is miss
 | that with `--hot-cell 30000` | 150,000 | 133 | **1,789** | 500 | **1,601** | 53 |
 
 `--scale 1 --faults chaos` was last run on [version 11](earlier-benchmarks.md#one-subnet-in-version-11): holds took 865 ms (1,000), and two catch-ups were late. **On one 32-core machine, none of these sales has met its aim with the standard state.**
+
+## What the manual gave at 5b45ca46
+
+### The launch, then
+
+`onsale --scale 1` [on separate machines](../docs/reference/benchmarks.md#on-separate-machines): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 17 (970b5084), with the quick profile.
+The 104 nodes had 26 eight-core VMs, and the drivers 8. Their network adds 2 ms or more to a round trip, some had no AVX-512, and some were denied over a quarter of their CPU. The VMs of the day move these waits by 40%.
+
+| Options | look | hold | buy | give | Target: look, hold, buy | Nodes' cores |
+|---|---|---|---|---|---|---|
+| none | 98 | 419 | 977 | 1,441 | 250, 500, 1,000 | 65 |
+| `--faults chaos` | 106 | 541 | 1,205 | 1,748 | 500, 1,000, 2,000 | 68 |
+
+Every event was answered. Two of chaos's 206 catch-ups were late. A typical hold took 231 ms, where the trips and the wait for a block need 98. [The journal](where-the-time-goes.md) shows where the rest goes.
+**On these machines the line Wait is missed:** it asks for holds of 200 and buys of 450, or 300 and 650 with faults.
+
+There the users share a few sockets. **With a connection for each buyer the target is missed.** [An eighth of the launch](gateway-workers.md), with `--buyers --gateway-hosts`, had looks of 445 and holds of 749 in one run.
+Its gateways took 5.4 yardsticks an event, against an aim of 4. The whole launch last ran with buyers, and with bots, [on version 13](earlier-benchmarks.md#the-launch-in-version-13).
+
+### On one machine, then
+
+Nodes and driver share a quiet 32-core EPYC VM. It lacks AVX-512 IFMA, so a signature takes 15 to 27 µs in a batch, and not 5. This is protocol version 17:
+
+    cargo xtask --quick onsale OPTIONS --seed SEED --out DIR
+
+| Options | Calls/s offered | hold | buy | Aim: hold, buy |
+|---|---|---|---|---|
+| `--subnets 4 --scale 0.25 --seconds 12` | 15,000 | 181, 183, 182 | 441, 444, 443 | 200, 450 |
+| that with `--faults chaos`, for 35 s | 15,000 | 285, **331**, 296 | **686**, **661**, 614 | 300, 650 |
+| that with `--bots` | 15,000 | 436 | 925 | 1,000; 2,000 |
+| `--scale 1 --cell-kib 5` | 60,000 | **8,773** | | 500; 1,000 |
+
+The first row, with the seeds 91001 to 91003, and the third are [of a5714b15](hints.md). The others are [of d5387459](waits-still-missed.md). `--scale 1` fills the processors, so **the line Cost is missed.**
+
+[Drills](../testing/drills/README.md#latest-runs) have the other lines of the second target.
+
+### State, links and distances, then
+
+These ran [on separate machines](../docs/reference/benchmarks.md#on-separate-machines) at 683cf296, with the quick profile, for 40 to 90 s. Each subnet had 13 eight-core VMs and 7,500 calls a second, and some VMs lost 40% of their CPU to other tenants. For Europe and World, two subnets shared those VMs.
+Each row is one run, with its worst site's waits, and misses in bold. Every event was answered. [The journal](together.md#version-13-the-answer) has the options, and what is left.
+
+| Line | look | hold | buy | Aim: hold, buy | |
+|---|---|---|---|---|---|
+| State: 1.6 GB, and 128 MiB of cache | 198 | **3,317** | **3,562** | 500, 1,000 | **A restarted node was not seen to serve within 45 s** |
+| Links | 121 | 307 | 308 | 500, 1,000 | |
+| with four wiped nodes, twice | 121, 113 | 683, 584 | 683, 586 | 1,000, 2,000 | They served within 12 s. In the second run they used 73 to 78% of their links (aim: 70) |
+| Europe | 132 | 498 | 841 | 500, 1,000 | **Another kind of call just missed** |
+| with four sites down | 156 | 646 | 1,378 | 1,000, 2,000 | |
+| World | 376 | 1,157 | **2,500** | 1,250, 2,500 | It just missed |
+| with four sites down | 771 | **3,337** | **5,340** | 2,500, 5,000 | |
+| State, Links and World together: three subnets, 0.5 GB and 42 MiB | **1,400** | **24,062** | **26,685** | 1,250, 2,500 | A hold's median was 2,998 |
+
+A wiped node of four copied 10 GB of cold rows, and served after 137 s. It used **68%** of its 1 Gbit/s (70). In that run's worst window, holds took **4,215** ms at only 120 calls a second.
+
+**The line State is missed on version 17 too.** On [aged stores with a disk each](cold-returns.md), 13 nodes had holds of 22 s. One cold node with 1.6 GB and 128 MiB of cache gave holds of 295, 463 and 412 over 125 s, where version 16 gave 3,871 to 4,828. [The journal](version-17.md#a-cold-node-into-its-cleaning) has the command.
+
+### One subnet, then
+
+**The line One show is missed.** Offered 150,000 calls a second, one subnet of version 17 answered 87,000 to 106,000 in four runs, and holds took 9 to 15 s. Each node had a VM of 8 cores, and several of those lost 20 to 60% of their CPU.
+[The journal](one-show.md) has the runs. Version 12 [had holds of about 2 s](earlier-benchmarks.md#one-subnet-in-version-12) at that load, on other machines. The two have not run in turn.
+
+### A tenant's tools, then
+
+Three runs of 67449c7a, with the quick profile, on 13 nodes at a 30 ms round trip. They had priority on a 32-core machine at a load average of 95 to 130.
+They predate version 14, in which an export waits 4 s longer, an import is read back, the bridge syncs twice for a commit, and a join takes two calls.
+The commands are `drill lots --scenario rates`, and in `crates/tess/benches`, `bridge.sh TESS 5` and `tenant.sh TESS ROWS`.
+
+| | Small | Ten times that | Aim |
+|---|---|---|---|
+| **10,000 cells,** each created by a signed call, a second | 14,052; 14,027; 16,449 | 17,058; 18,744; 17,722 | 10,000 |
+| deleted | 15,097; 15,971; 15,480 | 19,630; 18,155; 18,534 | |
+| **400 connections** to one bridge, calls a second to one cell | 2,080; 2,005; 2,186 | 8,405; 8,622; 8,378 | 5,000 |
+| with idempotency keys | 1,831; 1,745; 1,703 | 6,771; 7,068; 7,390 | 5,000 |
+| reads | | 15,365; 14,390; 17,400 | |
+| **100,000 rows,** or 10 MB: `tess export`, in MB/s, at its slowest of three | 17, 17, 17 | 63, 61, 64 | 50 |
+| `tess import`, in MB/s | 5.0, 5.0, 5.3 | 12.4, 10.5, 11.1 | |
+| `tess deploy` gives each row a field, under 1,000 calls a second, in s | 2.6, 2.7, 2.8 | 18.8, 19.0, 18.9 | |
+| those calls' longest wait, in ms | 238, 277, 384 | 308, 326, 318 | |
+
+**The small sizes of the bridge and the export are below their aims.** A connection waits about 200 ms for each answer, so 5,000 calls with keys take about 2,000 connections, and an export takes 0.3 s to begin.
+Nodes admit at most 16 MB of calls a second, which bounds an import. `tess usage`, `top` and `trace` take about 0.2 s at either size.
+
+`npx tsx gatehouse/box-office/drill/rates.ts TESS BUYERS` times [Gatehouse's box office](../gatehouse/box-office/README.md), with the quick profile: four nodes at a 30 ms round trip, and the mock provider. Each size was run once, on a busy machine.
+Each buyer takes two tickets. The buyers verify no answers, and the report checks the result. The table is of an earlier version: [version 17](waiting-room.md) reaches 3,600 to 4,000 joins and 2,400 charged orders a second, on a shared machine.
+
+| | 2,000 buyers | 20,000 |
+|---|---|---|
+| join, a second | 580 | 856 |
+| get a pass, a second | 2,325 | 2,392 |
+| order and are charged, a second | 1,028 | 1,399 |
+| tickets refunded by `cancel`, a second | 1,406 | 2,868 |
+| `report`, in s | 1.7 | 6.5 |
+
+### Against etcd, then
+
+These are two runs of efe6604d, on [one 32-core machine](earlier-benchmarks.md#one-machine-in-version-13). The first was stopped before its last step, so the subnet's rate may be up to 19% higher. The host withheld CPU around the second.
+
+| | Calls/s | p99 | µs of CPU for a call, on each node |
+|---|---|---|---|
+| etcd | 9,513; 7,335 | 426, 248 | 120, 153 |
+| one subnet | 45,254; 34,895 | 380, 317 | 23.5, 30.1 |
+| ratio | **4.8, 4.8** | | 0.20, 0.20 |

@@ -446,3 +446,71 @@ That run passed. The subscribers verified 7.8 million updates of 3.8 KB, and non
 | `greedy-tenant` | busy, but ahead of the other work | `neighbour` passed at 2aa230a9: holds took 682 ms (1,000) and buys 1,483 (2,000). The neighbour rewrote 9.95 MB/s (5), and burnt 227 million gas a second (150). On machines short of CPU it **missed**, with holds of 1,118 to 1,628 ms |
 | `slow-subnet` | busy, but ahead of the other work | **Missed** one limit at 2aa230a9: a node's memory grew by 12.5% (10). Holds that do not need that subnet took 919 ms (1,000), and [7,770 in an earlier run](slow-subnet.md#version-11) |
 | `hostile` | at a load average of 20 to 100, ahead of the other work | **missed** one limit: that on `replies`, which has [since been replaced](changed-tests.md#large-replies-in-the-hostile-drill). Holds took 501 ms (1,000), and the record passed. Two runs of `replies` and `suspended` alone, at a load average of about 100, **missed** the waits: holds took 1,256 and 6,672 ms, and the second failed 800 subscribers. On a far busier machine, a run of its last 15 attacks left 376,383 events unanswered, and its record had [33 violations](bugs/bug-500-unheard-outcomes.md) |
+
+## Versions 13 to 17
+
+These are of protocol version 13 (683cf296), with the quick profile. **The machine was not quiet:** up to five drills shared 18 cores, at load averages of 20 to 230.
+A second run had priority over the others. [The journal](drills-of-version-13.md) lists the missed limits, and [has earlier versions](earlier-drills.md).
+
+| Drill | Result (limit) |
+|---|---|
+| `blackout`, `bad-disks`, `fresh-keys`, `greedy-tenant` | passed |
+| `comebacks`, `ceremony`, `browsers`, `many-modules` | **missed** their waits, and passed in a second run |
+| `changes` | `members` and `lost-machines` passed, and a handover added up to 445 ms (500). `release` **failed** both runs. In the first, a gift waited 4,570 ms (2,500) |
+| `world` | All four scenarios **missed**. In second runs Europe's two passed, and World's holds took 22 s, or 11 s with faults |
+| `thin-links` | **missed**: holds took 2,133 ms (1,000), and wiped nodes used 58 to 61% of their links (70). It [holds on separate machines](../docs/reference/benchmarks.md#state-links-and-distances) at 300 Mbit/s |
+| `slow-subnet` | **missed**: 136,695 events went unanswered |
+| `soak` | **missed** in both scenarios, and the checker reported violations in `age` |
+| `far-behind` | **missed** |
+| [the gauntlet](../testing/drills/gauntlet.md) | 27 of 28 trials passed. `siege` **failed**, with a stall of 8 s (5) |
+| the others | not run on this version |
+
+These ran once more at 7789a83c, with 22 cores to themselves, or ten for `soak`. A pass here does not explain a failure above.
+
+| Drill | Result (limit) |
+|---|---|
+| `siege`, `weak-makers`, `slow-execution`, `comebacks`, `hostile` | passed |
+| `slow-subnet` | **missed**: holds that do not need that subnet took 2,886 ms (1,000), and buys 4,023 (2,000). Nothing went unanswered |
+| `soak`'s `age-full-cache` | **missed**: memory grew by 16%, a restart by 37% and the bytes for a call by 27% (10 each). No promise was broken |
+
+Since then, `slow-subnet` alone on 32 cores (40aa92cf) met its waits, and **missed** flat memory with 13.6% (10). `age-full-cache`, with priority on a busy machine (359197b3), **missed** with 10.9% more memory and 26% more bytes (10 each).
+
+These ran once on version 17 (614d414b), on 32 cores that were otherwise nearly idle.
+
+| Drill | Result (limit) |
+|---|---|
+| `storms` | passed |
+| `slow-execution` | **missed** flat memory in one of its two sales, with 10.03% (10). Useful work was 98% (80) |
+| `slow-subnet --scenario one-of-four` | **missed** flat memory, with 12.7% (10). Holds that do not need that subnet took 328 ms (1,000), and buys 684 (2,000) |
+
+These ran once on version 17, the first two on a shared machine.
+
+| Drill | Result (limit) |
+|---|---|
+| `greedy-tenant --scenario neighbour` (e28511b2) | passed, with holds of 353 ms (1,000) |
+| `world --scenario world-faulty` (e28511b2) | **missed** as the sites failed, with holds of 2,925 ms (2,500) and buys of 6,084 (5,000) |
+| `overload` (d5387459), alone on 32 cores | **missed**: the state's cache took 525 MiB (512). R was 23,133, the worst window answered 104% of it (90), and an accepted call took 3.3 s (4) |
+
+## The failed runs that were listed at da25e73c
+
+| Run | What happened |
+|---|---|
+| `slow-subnet` | `one-of-four` has passed once, with [memory growing by 8%](slow-subnet.md#the-rest-was-the-allocators-huge-pages) (10). `three-of-32` missed that with 14%, and has not run since the fix. |
+| `slow-execution` | A node's memory grew by 10.03%, against 10%, before the same fix. On a busy machine it also did only 36% and 43% of the useful work, against 80%. |
+| `crowd` | Orders are charged at about 2,400 a second, against an aim of 3,000. The draw's p99 has missed by 1% on a host that withheld CPU. [A key's calls to one cell stall](waiting-room.md#what-stands-in-the-way-of-more) for up to half a second after a block has refused one. |
+| `rush` | With workers, on a quiet machine, the worst 5 s had 84% of the best rate (90). Its last buyers broke P7, and its ramp left 6 events unanswered ([bug 3544](bugs/bug-3544-requests-wait-behind-a-crowd-that-leaves.md)). With two tiers it had 81%, and connected buyers waited 241% of their limit. |
+| `gateway-costs`, `storms` | A read takes 1.27 yardsticks (1.2), and a call 3.5 (2). One wait of `storms` has missed by about 1%, and `faulty` often comes within 2% of its limit. |
+| The line Buyers | [An eighth of the launch on separate machines](gateway-workers.md) had looks of 251 and 298 ms (250) and holds of 649 and 1,075 (500), in two runs whose nodes were short of CPU. With faults, holds took 1,015 (1,000). Gateways take 5.4 yardsticks an event (4). |
+| [76 subnets](../docs/reference/benchmarks.md#growth) | They missed the first row at 300,000 calls a second. Offered a million, they answered about 59%, and the drivers then waited in vain for one another, for a cause that is not known. Chaos was not run. |
+| [One subnet at 150,000 calls a second](../docs/reference/benchmarks.md#one-subnet) | It answered 116,000 and 135,000 in two sales, with holds of 8.1 and 6.7 s, on hosts that lost up to half of their CPU. In the second, one driver of six waited up to 25 s for reads, for a cause that is not known. [The journal](one-show.md#the-window-against-no-window) has the caps. |
+| Forty subnets of 13 on one machine | With its processors full, holds took 2.9 to 3.1 s, where version 16 had 1.8 to 2.0. Past 25 streams, [carriers](carriers.md) make a lightly loaded round a fifth dearer. |
+| `soak` | From minute 10 to 30, memory grew by 10.9%, and the bytes written for a call by 26%, against 10% each. A run of version 13 on a busy machine also broke a promise, which was not recorded. |
+| [12.5 GB, aged, on one node](memory-by-size.md#the-same-for-45-minutes) | A call reads 2.4 records (1.5), and writes 5.5 KB (5). Memory is 12% higher after a restart, and was 14% higher in minute 30 than in minute 10 (10). On a shared machine, holds passed 500 ms in 37% of one run's seconds, and a restart in a backlog stalled the node for 9 s (P7). |
+| A sale on an aged store | [With a disk for each node](cold-returns.md), 13 nodes with 3.1 GB meet the first row's holds, but a call takes 2.3 reads, against 1.5. A bare quorum goes at the pace of its slowest machine: with one that lost 36 to 46% of its CPU, holds took 12 s with `chaos`, and 19 s during a wipe. That wiped node served after 85 s (78). Four nodes on one disk waited for it when they were last tried. `cold-state`, `thin-links`' `cold` and `far-behind` have not passed on version 17. |
+| `overload` | Alone on 32 cores, the state's cache took 525 MiB (512), and its other limits held. It has not run since [the fix](memory-by-size.md#room-for-a-block). On four cores, an accepted call of the opening took 5.0 s (4). |
+| `siege` | On a busy machine it broke two promises, and stalled for 8 s with a quorum. It passed alone. |
+| `changes` | On a busy machine, a switch of release held calls for up to 4.6 s, against a limit of 2.5 s. |
+| `hostile` | It once showed 33 violations, whose record is gone. It has since passed, on version 17 too. |
+| A sale with `--buyers` | Short of CPU, it answered 3,500 of 15,000 calls a second, and its record was not judged. In another, at a load average of 300, a subnet of one node answered nothing for 7 s. That record is gone. |
+| [All conditions together](together.md) | A bare quorum certified nothing for 14 s. With four nodes wiped, 413,793 events went unanswered. |
+| [The outside check](promise-check.md) | On busy machines, calls waited up to 50 s beside a quorum, and a node was still behind after 60 s. |
