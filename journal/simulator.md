@@ -149,3 +149,10 @@ There is one tenant. At first links had no bandwidth, work cost nothing, and eac
 
 The observer reported that an honest node had confirmed a block that was not final. No replica had signed that vote. A liar had, and the dead branch's network withheld it. Ten seconds later the liar's seat went to a newcomer,
 and the network then released the vote through `inject`, which showed it to the observer again, now as the newcomer's. A withheld message is now judged once, when it is sent. The seed is among those that every run of the tests plays.
+
+## Seed 170505136
+
+**This one is open.** In a subnet of four, a block that was dated 5.2 s ahead was notarized, where the observer excuses about 4.7 s. The clocks led by 2.3, 3.0 and 5.2 s, and by an hour, so no promise covers it. It fails on builds from before the changes to admission too.
+
+The node that led by 3.0 s was fetching a snapshot, and its heartbeats echoed nothing. Rule `time.clocks` takes no reading from such a heartbeat, so after a second the maker had three clocks, whose median was 5.2.
+We think that the observer counts that node as heard, and so takes the median of four. We have not confirmed that, and have changed neither the observer nor the rule.
