@@ -1506,3 +1506,12 @@ A model that wrote none of these changes read every one that takes a line out of
 | The citations of rules, the manual's commands for a backup, old data and `renumbering` | As strict, or stricter |
 
 That reader also saw that a new gauge read a row in every block, before `an_empty_round_keeps_to_its_counts` failed for it. The gauge now takes the router's flag, and the bound is unchanged.
+
+## After the last seeds
+
+A model that did not write these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's dead branch, a fault test | The observer judges a withheld message once, when it is sent ([seed 170500617](simulator.md#seed-170500617)) | It was wrong, and is as strict |
+| `states_that_waited_between_the_threads…` | It moved with its code, for bug 3660 | It has the same cases, but no longer computes the wait from a batch's time |

@@ -1051,7 +1051,7 @@ The list was stopped after 30 runs, all of which had passed, because it took the
 | `bridge-says-422-though-money-moved` | ended before its verdict | It reads the bridge's page, which 99bdb5fc moved | passed with the new path. The bridge answers 424 |
 
 The check now demands that the gateway does not exit and keeps its other workers. A new worker must be there within 2 s of a kill, which was the shortest time that the old check gave the gateway to exit, or within 6 s of a stop.
-Each killed worker was replaced in 0.52 s or less. The faults, their timing and the seeds are unchanged. Nobody else has read these two changes yet.
+Each killed worker was replaced in 0.52 s or less. The faults, their timing and the seeds are unchanged. A further reader found both changes as strict. It noted that the check sees a new process, and not that it serves.
 
 ### Updates after a subscription's end
 
@@ -1060,7 +1060,7 @@ Both seeds only kill workers. So `hintliars` was played once more, with every st
 A worker was stopped for 3.7 s. When it woke, one subscription got five updates with `Unavailable`, and then 72 more states over 33 s. [The API](../docs/reference/api.md#subscriptions) says that a rejection ends a subscription. The states were certified and in order.
 
 The cause, by reading, is the fix of [bug 3261](bugs/bug-3261-a-state-grew-old-between-threads.md). The connection's thread turns an update that has waited for 2 s into a refusal, but does not tell the main thread, which keeps the subscriber.
-A client that believes the refusal subscribes again. The old subscription goes on sending, and holds one of the socket's 64 places. By reading, the Rust client unsubscribes when a stray update comes. **This was not fixed when the check ended.**
+A client that believes the refusal subscribes again. The old subscription goes on sending, and holds one of the socket's 64 places. By reading, the Rust client unsubscribes when a stray update comes. It was then fixed as [bug 3660](bugs/bug-3660-updates-after-a-subscriptions-end.md), and the same run passed, with six workers stopped.
 
 ### A second reading of the mended scripts
 

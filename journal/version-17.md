@@ -65,3 +65,31 @@ Each ran once at 614d414b, with the quick profile, on 32 cores with IFMA. A buil
 | peak memory, MiB | 694, 681, 693 | 573, 629, 592 |
 
 The collapse at 90 s is gone, and holds stay under 500. But **before it the old layout was quicker,** and the new one writes a quarter more. The store was not aged beforehand, and we did not record when its cleaner began. So this does not show the line State.
+
+## The last comparisons
+
+da25e73c ran in turn with each older version on a quiet 32-core machine without IFMA, with a new seed for each pair. Every finished sale answered all events, and its record passed. Each cell has the worst window's hold and buy.
+
+| `--subnets 4 --scale 0.25` | 7d094140, version 15 | da25e73c |
+|---|---|---|
+| calm, 12 s | 357, 804†; 254, 558; 214, 467 | 432, 920†; 181, 433; 179, 439 |
+| its median hold | 194; 189; 174 | 163; 136; 137 |
+| its nodes' cores | 15.5; 16.0; 13.8 | 15.9; 14.2; 14.9 |
+| `chaos`, 35 s | 671, 1,430†; 313, 664; 338, 707 | 376, 840†; 279, 610; 335, 767 |
+| its nodes' cores | 16.8; 15.0; 15.0 | 18.1; 16.4; 16.5 |
+
+The host withheld about a tenth of the CPU from the runs with a †. **A typical hold is a fifth quicker, and no CPU was saved:** under chaos the nodes take 8 to 10% more. In two seeds the longest buy under chaos took 1.8 to 1.9 s, against 1.0 to 1.1.
+Three earlier seeds had all met 300 and 650 under chaos, and only one of these does.
+
+| `--subnets 2 --scale 0.1` | 3b8ebff, the first version | da25e73c |
+|---|---|---|
+| calm, 10 s | 308, 756; 297, 533; 299, 533 | 177, 435; 171, 419; 171, 420 |
+| its nodes' cores | 12.8; 11.5; 11.2 | 6.0; 6.0; 6.0 |
+| a node's peak MiB | 174; 174; 175 | 311; 309; 324 |
+| `chaos`, 35 s | cut off by our own timeout; 552, 1,029; 498, 979 | 350, 675; 218, 553; 236, 520 |
+
+- **The line Cost** had holds of 22,450 in a sale of 20 s, and 8,773 in an earlier one of 10 s. The machine answers half of the calls, so the wait grows with the sale.
+- **`overload`** passed, but found a best rate of 17,838 where another machine had found 23,133, so it offered less.
+- **`storms`** passed on a quiet host. 5b45ca46 had missed 18 of its limits on one whose vCPUs waited 725 s for 870 that they ran, and `crowd`'s draw had missed there by 1%, with four players.
+- **`thin-links --scenario 300`** missed on eight cores of a busy machine. Its delay line ran 18 ms late there, and we have not shown that to be the cause.
+- **The gauntlet** passed all 28 trials, on 16 cores of that machine.

@@ -708,3 +708,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3600 | [a restore from before a family came left its names refused](bug-3600-a-restore-from-before-a-family.md) |
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
 | 3660 | [a gateway sent updates after it had ended their subscription](bug-3660-updates-after-a-subscriptions-end.md) |
+| 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) (open) |
