@@ -319,7 +319,7 @@ A 32-core EPYC VM without IFMA, with the quick profile. The first row is of baea
 
 ## The launch in version 13
 
-`onsale --scale 1` [on separate machines](../docs/reference/benchmarks.md#on-separate-machines): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 13 (683cf296), with the quick profile.
+`onsale --scale 1` [on separate machines](../gatehouse/onsale/separate-machines.md): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 13 (683cf296), with the quick profile.
 The 104 nodes had 26 eight-core VMs with AVX-512 IFMA, whose network adds 2 ms or more to a round trip. In every run some VMs were denied a quarter to a half of their CPU. Every event was answered, and every catch-up was in time.
 
 | Options | Drivers | look | hold | buy | give | Target: look, hold, buy | Nodes' cores |
@@ -360,7 +360,7 @@ At `--subnets 2 --scale 0.1`, holds take 69% of the first version's time (3b8ebf
 
 Version 17 (08157058) gives holds of 211, 210 and 218 in the first sale, and buys of 464, 464 and 478, with the seed 82120. With chaos, holds take 303, 293 and 287, and buys 621, 599 and 618. At `--scale 0.7 --cell-kib 10 --seconds 12`, holds take 2,689, 4,199 and 3,574, and buys 4,411, 5,747 and 4,949. [The journal](version-17.md) has version 16 beside it.
 
-[Drills](../testing/drills/README.md#latest-runs) have the other lines of the second target.
+[Drills](earlier-drills.md#versions-13-to-17) have the other lines of the second target.
 
 ## One subnet in version 12
 
@@ -380,7 +380,7 @@ Every event was answered, and no promise was broken. **The line One show is miss
 
 ### The launch, then
 
-`onsale --scale 1` [on separate machines](../docs/reference/benchmarks.md#on-separate-machines): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 17 (970b5084), with the quick profile.
+`onsale --scale 1` [on separate machines](../gatehouse/onsale/separate-machines.md): 60,000 calls and 120,000 reads a second for 60 s, with real signatures and synced disks. This is one run each of protocol version 17 (970b5084), with the quick profile.
 The 104 nodes had 26 eight-core VMs, and the drivers 8. Their network adds 2 ms or more to a round trip, some had no AVX-512, and some were denied over a quarter of their CPU. The VMs of the day move these waits by 40%.
 
 | Options | look | hold | buy | give | Target: look, hold, buy | Nodes' cores |
@@ -409,11 +409,11 @@ Nodes and driver share a quiet 32-core EPYC VM. It lacks AVX-512 IFMA, so a sign
 
 The first row, with the seeds 91001 to 91003, and the third are [of a5714b15](hints.md). The others are [of d5387459](waits-still-missed.md). `--scale 1` fills the processors, so **the line Cost is missed.**
 
-[Drills](../testing/drills/README.md#latest-runs) have the other lines of the second target.
+[Drills](earlier-drills.md#versions-13-to-17) have the other lines of the second target.
 
 ### State, links and distances, then
 
-These ran [on separate machines](../docs/reference/benchmarks.md#on-separate-machines) at 683cf296, with the quick profile, for 40 to 90 s. Each subnet had 13 eight-core VMs and 7,500 calls a second, and some VMs lost 40% of their CPU to other tenants. For Europe and World, two subnets shared those VMs.
+These ran [on separate machines](../gatehouse/onsale/separate-machines.md) at 683cf296, with the quick profile, for 40 to 90 s. Each subnet had 13 eight-core VMs and 7,500 calls a second, and some VMs lost 40% of their CPU to other tenants. For Europe and World, two subnets shared those VMs.
 Each row is one run, with its worst site's waits, and misses in bold. Every event was answered. [The journal](together.md#version-13-the-answer) has the options, and what is left.
 
 | Line | look | hold | buy | Aim: hold, buy | |

@@ -458,7 +458,7 @@ A second run had priority over the others. [The journal](drills-of-version-13.md
 | `comebacks`, `ceremony`, `browsers`, `many-modules` | **missed** their waits, and passed in a second run |
 | `changes` | `members` and `lost-machines` passed, and a handover added up to 445 ms (500). `release` **failed** both runs. In the first, a gift waited 4,570 ms (2,500) |
 | `world` | All four scenarios **missed**. In second runs Europe's two passed, and World's holds took 22 s, or 11 s with faults |
-| `thin-links` | **missed**: holds took 2,133 ms (1,000), and wiped nodes used 58 to 61% of their links (70). It [holds on separate machines](../docs/reference/benchmarks.md#state-links-and-distances) at 300 Mbit/s |
+| `thin-links` | **missed**: holds took 2,133 ms (1,000), and wiped nodes used 58 to 61% of their links (70). It [holds on separate machines](earlier-benchmarks.md#state-links-and-distances-then) at 300 Mbit/s |
 | `slow-subnet` | **missed**: 136,695 events went unanswered |
 | `soak` | **missed** in both scenarios, and the checker reported violations in `age` |
 | `far-behind` | **missed** |
@@ -502,7 +502,7 @@ These ran once on version 17, the first two on a shared machine.
 | `gateway-costs`, `storms` | A read takes 1.27 yardsticks (1.2), and a call 3.5 (2). One wait of `storms` has missed by about 1%, and `faulty` often comes within 2% of its limit. |
 | The line Buyers | [An eighth of the launch on separate machines](gateway-workers.md) had looks of 251 and 298 ms (250) and holds of 649 and 1,075 (500), in two runs whose nodes were short of CPU. With faults, holds took 1,015 (1,000). Gateways take 5.4 yardsticks an event (4). |
 | [76 subnets](../docs/reference/benchmarks.md#growth) | They missed the first row at 300,000 calls a second. Offered a million, they answered about 59%, and the drivers then waited in vain for one another, for a cause that is not known. Chaos was not run. |
-| [One subnet at 150,000 calls a second](../docs/reference/benchmarks.md#one-subnet) | It answered 116,000 and 135,000 in two sales, with holds of 8.1 and 6.7 s, on hosts that lost up to half of their CPU. In the second, one driver of six waited up to 25 s for reads, for a cause that is not known. [The journal](one-show.md#the-window-against-no-window) has the caps. |
+| [One subnet at 150,000 calls a second](earlier-benchmarks.md#one-subnet-then) | It answered 116,000 and 135,000 in two sales, with holds of 8.1 and 6.7 s, on hosts that lost up to half of their CPU. In the second, one driver of six waited up to 25 s for reads, for a cause that is not known. [The journal](one-show.md#the-window-against-no-window) has the caps. |
 | Forty subnets of 13 on one machine | With its processors full, holds took 2.9 to 3.1 s, where version 16 had 1.8 to 2.0. Past 25 streams, [carriers](carriers.md) make a lightly loaded round a fifth dearer. |
 | `soak` | From minute 10 to 30, memory grew by 10.9%, and the bytes written for a call by 26%, against 10% each. A run of version 13 on a busy machine also broke a promise, which was not recorded. |
 | [12.5 GB, aged, on one node](memory-by-size.md#the-same-for-45-minutes) | A call reads 2.4 records (1.5), and writes 5.5 KB (5). Memory is 12% higher after a restart, and was 14% higher in minute 30 than in minute 10 (10). On a shared machine, holds passed 500 ms in 37% of one run's seconds, and a restart in a backlog stalled the node for 9 s (P7). |

@@ -115,7 +115,7 @@ and the state's thread for half. About a third of that half went to encoding che
   Doing that only before a write brought it to 6,000.
 - **Next:** encode checkpoints on another thread, and try hosts with more cores than the width.
 
-The last machines did carry the launch itself, at width 4. [The manual](../docs/reference/benchmarks.md#one-subnet) has those runs. Laying out 100,000 cells of 50 KiB took 50 to 75 s, which was left as it is.
+The last machines did carry the launch itself, at width 4. [The manual](earlier-benchmarks.md#one-subnet-then) has those runs. Laying out 100,000 cells of 50 KiB took 50 to 75 s, which was left as it is.
 
 ## Half the launch on one machine, again
 

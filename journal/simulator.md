@@ -156,3 +156,5 @@ and the network then released the vote through `inject`, which showed it to the 
 
 The node that led by 3.0 s was fetching a snapshot, and its heartbeats echoed nothing. Rule `time.clocks` takes no reading from such a heartbeat, so after a second the maker had three clocks, whose median was 5.2.
 We think that the observer counts that node as heard, and so takes the median of four. We have not confirmed that, and have changed neither the observer nor the rule.
+
+Seed 170509594 fails the same assertion, on the earlier build too. Its four clocks led by one minute to an hour, and one node had just gone silent. We have not traced it further.

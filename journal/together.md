@@ -68,7 +68,7 @@ A short first visit, before the last changes, is to show what is still wrong.
 
 ## Version 13: the answer
 
-**Still no.** Every event is now answered, but the backlog still grows. Links holds by itself, and the copy finishes. [Benchmarks](../docs/reference/benchmarks.md#state-links-and-distances) has the figures of 683cf296. No run broke a promise.
+**Still no.** Every event is now answered, but the backlog still grows. Links holds by itself, and the copy finishes. [Benchmarks](earlier-benchmarks.md#state-links-and-distances-then) has the figures of 683cf296. No run broke a promise.
 
 | Run | Options of `plan` | The network's part |
 |---|---|---|

@@ -8,7 +8,7 @@ it met none of the new goals that were measured.** No sale that ended broke a pr
 
 ## Method
 
-34bf4dbb and adfb04e6 ran in turn on a 32-core EPYC VM, on the same new seeds. [The manual](../docs/reference/benchmarks.md#on-one-machine) has the
+34bf4dbb and adfb04e6 ran in turn on a 32-core EPYC VM, on the same new seeds. [The manual](earlier-benchmarks.md#on-one-machine-then) has the
 command, the build, and all of version 10's figures. Waits are in ms, and are the p99 of the worst 10 seconds.
 
 Three rounds were planned, and two fitted: each build took over four minutes, where we had guessed 2.5. Version 9's overloaded sales ran only once.

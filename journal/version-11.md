@@ -11,7 +11,7 @@
 | replicas' CPU, s | 463, 459, 459 | 290, 278, 295 | 0.63 | half |
 | driver's CPU, s | 35, 34, 34 | 31, 30, 32 | 0.90 | |
 
-**All three aims are missed.** The driver now sends later: its worst p99 is 9 to 10 ms behind the trace, and was 3 to 4. [The manual](../docs/reference/benchmarks.md#on-one-machine) has the new build's other sales.
+**All three aims are missed.** The driver now sends later: its worst p99 is 9 to 10 ms behind the trace, and was 3 to 4. [The manual](earlier-benchmarks.md#on-one-machine-then) has the new build's other sales.
 
 ## Version 10, as the manual had it
 

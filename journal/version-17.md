@@ -91,5 +91,8 @@ Three earlier seeds had all met 300 and 650 under chaos, and only one of these d
 - **The line Cost** had holds of 22,450 in a sale of 20 s, and 8,773 in an earlier one of 10 s. The machine answers half of the calls, so the wait grows with the sale.
 - **`overload`** passed, but found a best rate of 17,838 where another machine had found 23,133, so it offered less.
 - **`storms`** passed on a quiet host. 5b45ca46 had missed 18 of its limits on one whose vCPUs waited 725 s for 870 that they ran, and `crowd`'s draw had missed there by 1%, with four players.
-- **`thin-links --scenario 300`** missed on eight cores of a busy machine. Its delay line ran 18 ms late there, and we have not shown that to be the cause.
+- **`thin-links --scenario 300`** missed on eight cores of a busy machine. Its delay line ran 18 ms late there. Alone on all 32 it ran 4 ms late, and passed with holds of 464 and links at 80 to 83%.
 - **The gauntlet** passed all 28 trials, on 16 cores of that machine.
+- **`world`** missed Europe's calm row with holds of 647, where version 13 had 498 on separate machines. With four sites down they took 661, so distance alone may not explain it. Its host withheld 4% of the CPU over the four sales. We have no cause.
+- **`cold-state --nodes 1`** had mean waits of 57 to 120 ms in all but two spans of 5 s. Other drills used the same disk, which is the likely cause of those two, but not of the 10.1 KB that a call read.
+- **10,000 seeds from 170500000:** 9,996 passed. One was [the simulator's fault](simulator.md#seed-170500617), two [had only wrong clocks](simulator.md#seed-170505136), and one is [bug 3661](bugs/bug-3661-a-wrong-state-in-a-bare-quorum.md). The longest pause after a healing was 4.2 s in the rest.

@@ -60,7 +60,7 @@ Commit 0401460c has the switches.
 
 ## Real sales
 
-[The manual](../docs/reference/benchmarks.md#one-subnet) has the last ones, which reached 150,000 calls a second. Their blocks ran for 3.2 µs a call. These are the earlier ones, on a busier machine.
+[The manual](earlier-benchmarks.md#one-subnet-then) has the last ones, which reached 150,000 calls a second. Their blocks ran for 3.2 µs a call. These are the earlier ones, on a busier machine.
 One run each, with `--subnets 1` and the quick profile. All passed the checker. Waits are a hold's median and its p99 in the worst window, in ms.
 
 | Options | Machine | Waits | |

@@ -7,5 +7,5 @@
 **What the trace shows.** In a subnet of four, one node was down, and another had been made to miscompute eight times, the last 0.6 s before the healing. It had contradicted its own headers, and begun to sign again.
 It then signed other roots than its two peers for the heights 23 to 25, so none was certified. The three finalized up to height 26, and then nothing for the 5 s that the trial allows. All three asked for snapshots, and none had one.
 
-**What we do not know.** Two peers are more than f, so that node should have executed its blocks again, and its log does not say that it did. We have not found why, nor whether the subnet goes on later.
-The first place to look is the wait between repairs, which [bug 3440](bug-3440-a-split-without-an-alarm.md) changed.
+**The likely cause,** by reading `heed_dissent`. That node had already executed its blocks again once, so it waits until it is four heights past the disputed one before it tries more. It got three past it, and the subnet made no further block.
+We have not confirmed that, nor seen whether the subnet goes on later. [Bug 3440](bug-3440-a-split-without-an-alarm.md) was of a like kind.
