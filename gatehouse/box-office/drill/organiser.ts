@@ -3,8 +3,7 @@
 import { execFile, spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import { openSync, readFileSync, writeFileSync } from "node:fs";
-import { createServer, type Server } from "node:http";
-import type { AddressInfo } from "node:net";
+import { createServer } from "node:http";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { newSecretKey } from "@tessellate/client";
@@ -12,6 +11,7 @@ import { MockProvider } from "../command/mock-provider.ts";
 import { Buyer } from "../shared/buyer.ts";
 import type { Contact } from "../shared/event.ts";
 import { ask, Session, type Welcome } from "../shared/session.ts";
+import { onFreePort, reserveOrigin } from "./ports.ts";
 
 const SECRET = "rehearsal";
 const COMMAND = resolve(import.meta.dirname, "../bin/gatehouse.js");
@@ -48,7 +48,7 @@ export class Organiser {
   constructor(readonly place: Place) {}
 
   async open(): Promise<this> {
-    const [provider, site] = await Promise.all([onFreePort(this.#providerServer), freeOrigin()]);
+    const [provider, site] = await Promise.all([onFreePort(this.#providerServer), reserveOrigin()]);
     this.site = site;
     this.edit({ site: `"${site}"`, provider: `"${provider}"` });
     return this;
@@ -146,16 +146,4 @@ export class Organiser {
   #args(words: string[]): string[] {
     return [COMMAND, `--dir=${this.place.dir}`, `--tess=${this.place.tess}`, ...words];
   }
-}
-
-export async function freeOrigin(): Promise<string> {
-  const probe = createServer();
-  const origin = await onFreePort(probe);
-  await once(probe.close(), "close");
-  return origin;
-}
-
-export async function onFreePort(server: Server): Promise<string> {
-  await once(server.listen({ port: 0, host: "127.0.0.1", backlog: 4096 }), "listening");
-  return `http://localhost:${(server.address() as AddressInfo).port}`;
 }

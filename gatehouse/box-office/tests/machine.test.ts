@@ -9,7 +9,8 @@ import { before, test } from "node:test";
 import { promisify } from "node:util";
 import { scratch, TESS } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
-import { changed, onFreePort } from "../drill/organiser.ts";
+import { changed } from "../drill/organiser.ts";
+import { onFreePort } from "../drill/ports.ts";
 import { buyStanding, openSale, organiser, read } from "./sale.ts";
 
 before(openSale);

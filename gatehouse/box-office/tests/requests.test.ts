@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { Batches } from "../command/batches.ts";
 import { Refused, Unfinished } from "../command/bridge.ts";
 import { Lookups } from "../command/lookups.ts";
-import { onFreePort } from "../drill/organiser.ts";
+import { onFreePort } from "../drill/ports.ts";
 import { buyerAt, placeOf } from "../shared/draw.ts";
 import { nextPollInMs, type EventViews } from "../shared/event-views.ts";
 import type { Terms } from "../shared/event.ts";

@@ -9,7 +9,7 @@ import { brotliDecompressSync, gunzipSync } from "node:zlib";
 import { request } from "undici";
 import { scratch } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
-import { freeOrigin } from "../drill/organiser.ts";
+import { reserveOrigin } from "../drill/ports.ts";
 import { Buyer } from "../shared/buyer.ts";
 import { eventViews } from "../shared/event-views.ts";
 import { explain } from "../shared/event.ts";
@@ -43,7 +43,7 @@ test("a page's scripts are compressed, and any cache may keep them until an upgr
 });
 
 test("a buyer who has joined through a second server is erased by one `forget`", async () => {
-  const site = await freeOrigin();
+  const site = await reserveOrigin();
   const [server, buyer, before] = [await organiser.serveToo(site), at(site), keyring()];
   const number = await buyer.enrol(organiser.verify(buyer, "7001"), { name: "Ann", email: "a@example.org" });
   assert.equal(read("contacts", String(number)).value.name, "Ann");
@@ -77,7 +77,7 @@ test("buyers who join at once get their own numbers and refusals, and one of the
 
 test("a server with only the issuer's key lets a buyer order while the first is down, and takes no card", async () => {
   const [site, folder, { buyer: joined, number }] = [
-    await freeOrigin(),
+    await reserveOrigin(),
     join(scratch, "front"),
     await organiser.join("7002"),
   ];

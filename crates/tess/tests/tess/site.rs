@@ -1,9 +1,9 @@
 //! A small network in a desk's `.tess`, with a counter on it, as an operator and a tenant would set it up.
 
 use std::fs;
-use std::net::TcpListener;
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use serde_json::{Value, json};
 use tess_client::{ConnectionPool, Upstream, Verifier};
@@ -102,10 +102,12 @@ impl Site {
         self.cluster.folder().admin_address(node(index)).unwrap()
     }
 
-    /// On this network's own loopback address, where nothing else will take it.
+    /// On this network's own loopback address, where nothing else will take it. The port is above those of its nodes, and below
+    /// those that the system gives out.
     pub(crate) fn free_address(&self) -> String {
+        static NEXT_PORT: AtomicU16 = AtomicU16::new(17_000);
         let (host, _) = self.addresses(0).api.rsplit_once(':').unwrap();
-        TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+        format!("{host}:{}", NEXT_PORT.fetch_add(1, Ordering::Relaxed))
     }
 
     /// From node 0.0.

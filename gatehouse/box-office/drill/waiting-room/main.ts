@@ -8,7 +8,8 @@ import { resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { launchChromium } from "../../../storefront/tests/chromium.ts";
 import { sum } from "../crowd.ts";
-import { freeOrigin, Organiser, type Place } from "../organiser.ts";
+import { Organiser, type Place } from "../organiser.ts";
+import { reserveOrigin } from "../ports.ts";
 import { BuyerPage } from "../pages.ts";
 import { balance } from "./balancer.ts";
 import type { Part, Plan, Played } from "./plan.ts";
@@ -33,7 +34,7 @@ const plan: Plan = JSON.parse(process.argv[3]);
 process.stdin.on("end", () => process.exit()).resume();
 
 const organiser = await new Organiser(place).open();
-const servers = await Promise.all(Array.from({ length: plan.servers }, freeOrigin));
+const servers = await Promise.all(Array.from({ length: plan.servers }, reserveOrigin));
 const serve = (): Promise<void> => organiser.serve(`--listen=127.0.0.1:${new URL(servers[0]).port}`);
 organiser.edit({ standing: 100_000, buyers_per_minute: plan.buyers_per_minute });
 await organiser.run("deploy");
