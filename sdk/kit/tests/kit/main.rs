@@ -11,6 +11,7 @@ mod kept_modules;
 mod keys;
 mod message_types;
 mod migrations;
+mod paces;
 mod pauses;
 mod queries;
 mod releases;
