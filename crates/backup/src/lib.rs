@@ -6,6 +6,8 @@
 //!
 //! Every name in a backup but `owner.json` begins with `state-`. Up to version 13, any other made it pass for a node's folder.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod copy;
 mod epoch_proof;
 mod remote;

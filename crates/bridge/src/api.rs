@@ -116,8 +116,8 @@ impl Api {
         change: impl FnOnce(Keyring) -> io::Result<Value> + Send + 'static,
     ) -> Result<Answer, Answer> {
         let keyring = self.session.sealing.keyring()?;
-        let json = disk::in_time(&self.session, tokio::task::spawn_blocking(|| change(keyring))).await;
-        let json = json.ok_or_else(hung_keyring)?.map_err(anyhow::Error::new)?;
+        let json = disk::in_time(&self.session, tess_threads::run_blocking(|| change(keyring))).await;
+        let json = json.ok_or_else(hung_keyring)?;
         Ok(Answer::new(StatusCode::OK, &json.map_err(|error| Answer::of_sealing(error.into()))?))
     }
 

@@ -3,6 +3,8 @@
 //! It holds a key and verifies every proof. Its state is on one thread, and HTTP, the connection pool and the store have one each.
 //! Its log lines name their targets, since operators' filters go by `tess::bridge`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod answer;
 mod api;
 mod calls;

@@ -14,9 +14,10 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::{CellId, NetworkId, decode, encode};
 use tess_session::default_dir::shown;
+use tess_threads::run_blocking;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::calls::Calls;
@@ -87,7 +88,7 @@ pub(super) async fn ask(store: &StoreFile, question: &Question) -> Result<Reply>
 pub(super) async fn answer_questions(own: StoreFile, calls: Rc<Calls>) {
     let is_alone = |own: StoreFile| own.neighbours().is_ok_and(|all| all.iter().all(|it| it.key == own.key));
     while let store = own.clone()
-        && spawn_blocking(move || is_alone(store)).await.unwrap_or(true)
+        && run_blocking(move || is_alone(store)).await
     {
         sleep(LOOK_INTERVAL).await;
     }

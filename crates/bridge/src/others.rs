@@ -20,8 +20,8 @@ use tess_protocol::import::Lineage;
 use tess_protocol::{CellId, NetworkId, Nonce};
 use tess_session::Session;
 use tess_session::default_dir::shown;
+use tess_threads::{Blocking, run_blocking};
 use tokio::sync::{Mutex, Semaphore};
-use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::answer::Answer;
@@ -63,7 +63,7 @@ pub(super) struct OtherStores {
 /// One scan of the folder runs at a time, and serves all the requests that came before it began.
 #[derive(Default)]
 struct Scans {
-    running: Option<(Instant, JoinHandle<Result<Stores>>)>,
+    running: Option<(Instant, Blocking<Result<Stores>>)>,
     last: Option<(Instant, Result<Stores, Answer>)>,
     last_found: Stores,
 }
@@ -154,8 +154,8 @@ impl OtherStores {
             }
             let (own, earlier) = (self.own.clone(), last_found.clone());
             let (began, task) =
-                running.get_or_insert_with(|| (Instant::now(), spawn_blocking(move || scan(&own, &earlier))));
-            let found = task.await.unwrap_or_else(|panic| Err(panic.into()));
+                running.get_or_insert_with(|| (Instant::now(), run_blocking(move || scan(&own, &earlier))));
+            let found = task.await;
             found.iter().for_each(|stores| *last_found = stores.clone());
             *last = Some((*began, found.map_err(Answer::of_unreadable_store)));
             *running = None;

@@ -9,6 +9,8 @@
 //!
 //! A ceremony needs everyone. If anyone is absent or cheats, it ends in a [`Stop`] that names them.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod added_subnet;
 mod dealing;
 mod mesh;

@@ -31,6 +31,7 @@ impl PageCacheEvictor {
     }
 
     /// Each folder has a thread, because evicting a file first starts the writing of its dirty pages, which may block.
+    #[allow(clippy::disallowed_methods, reason = "a measurement of cold files must not go on without it")]
     pub(crate) fn start(folders: impl Iterator<Item = PathBuf>) -> Self {
         let start = |folder: PathBuf| {
             let (stop, stopped) = mpsc::channel();

@@ -3,6 +3,8 @@
 //! Nothing here needs an async runtime, and only methods that say so block. The nodes die with the launcher,
 //! however it ends.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod binary;
 mod ceremony;
 mod cluster;

@@ -9,6 +9,8 @@
 //! sockets, which are shared out between threads, or between worker processes if files are short. The limits, the cache, the feeds and the pool exist once, on the main
 //! thread, though a large gateway gives the pool a thread of its own. `docs/operate/gateways.md` says how to run it, and `journal/gateway.md` and `journal/gateway-threads.md` why it is so.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod budget;
 mod cache;
 mod calls;

@@ -4,6 +4,8 @@
 //! A subnet that is down holds up no other. So a task that spans subnets reports each one's result to a callback as it comes, and
 //! returns the errors of all.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod begin;
 pub mod delegate;
 pub mod directory;

@@ -4,6 +4,8 @@
 //! look-up, a dial races all the addresses, and a listener takes all of those that are this machine's.
 //! `journal/names-and-logs.md` has the reasons.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod dial;
 mod listener;
 mod resolver;

@@ -1,11 +1,10 @@
 //! The threads that read the disk on behalf of execution and of clients' reads.
 
 use std::sync::Arc;
-use std::time::Duration;
 use std::{io, thread};
 
 use tess_replica::{DiskReaders, LOADER_THREADS, ThreadPool};
-use tokio::runtime::{self, Runtime};
+use tess_threads::{Kind, Task};
 
 /// Nobody pays for prefetching, so it gets a third of the usual share of a contended core.
 const PREFETCH_NICENESS: i32 = 5;
@@ -14,53 +13,36 @@ const STACK_BYTES: usize = 16 << 20;
 /// A checkpoint is encoded on half of the cores, and on no more than so many.
 const ENCODERS_MAX: usize = 4;
 
-/// It has one thread from the start, and more when there is work. None ends, so there is always one if no more can be started.
-struct Pool(Option<Runtime>);
+struct Pool(tess_threads::Pool);
 
 pub(crate) fn disk_readers() -> io::Result<DiskReaders> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     Ok(DiskReaders {
-        prefetch: Pool::start("prefetch", PREFETCH_NICENESS)?,
-        proofs: Pool::start("cold-proofs", 0)?,
-        encoders: Some((Arc::new(ScopedThreads), cores.div_ceil(2).min(ENCODERS_MAX))),
+        // On Linux this adds to the calling thread's own, which it has from the thread that started it.
+        prefetch: Pool::start("prefetch", || _ = rustix::process::nice(PREFETCH_NICENESS))?,
+        proofs: Pool::start("cold-proofs", || ())?,
+        encoders: Some((Arc::new(Encoders), cores.div_ceil(2).min(ENCODERS_MAX))),
     })
 }
 
 impl Pool {
-    fn start(name: &str, niceness: i32) -> io::Result<Arc<Self>> {
-        let mut builder = runtime::Builder::new_current_thread();
-        builder.max_blocking_threads(LOADER_THREADS).thread_name(name).thread_stack_size(STACK_BYTES);
-        // On Linux this is the calling thread's own, which it has from whichever thread gave it its first task.
-        builder.on_thread_start(move || _ = rustix::process::nice(niceness));
-        let runtime = builder.thread_keep_alive(Duration::MAX).build()?;
-        drop(runtime.spawn_blocking(|| ()));
-        Ok(Arc::new(Self(Some(runtime))))
+    fn start(name: &'static str, prepare: fn()) -> io::Result<Arc<Self>> {
+        let kind = Kind { name, count_max: LOADER_THREADS, stack_bytes: STACK_BYTES, prepare };
+        Ok(Arc::new(Self(tess_threads::Pool::start(kind)?)))
     }
 }
 
 impl ThreadPool for Pool {
-    fn spawn(&self, task: Box<dyn FnOnce() + Send>) {
-        self.0.iter().zip([task]).for_each(|(runtime, task)| drop(runtime.spawn_blocking(task)));
+    fn spawn(&self, task: Task<'static>) {
+        self.0.spawn(task);
     }
 }
 
-impl Drop for Pool {
-    /// The tasks only read, so nothing needs to wait for them.
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
-}
+/// They are started for each part of a checkpoint, and so have the niceness of its thread.
+struct Encoders;
 
-/// Starts a thread for each task but the first. They have the caller's niceness.
-struct ScopedThreads;
-
-impl tess_replica::Pool for ScopedThreads {
-    fn run_all<'a>(&self, tasks: Vec<Box<dyn FnOnce() + Send + 'a>>) {
-        let mut tasks = tasks.into_iter();
-        thread::scope(|scope| {
-            let own = tasks.next();
-            tasks.for_each(|task| _ = scope.spawn(task));
-            own.into_iter().for_each(|task| task());
-        });
+impl tess_replica::Pool for Encoders {
+    fn run_all(&self, tasks: Vec<Task<'_>>) {
+        tess_threads::run_all(tasks);
     }
 }

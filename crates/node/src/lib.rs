@@ -3,6 +3,8 @@
 //! One thread runs the replica's core and its established links (`shell`). A second runs the clients' sockets and makes their
 //! proofs (`api`), and each worker has one more. The main thread does what is rare: handshakes, signals and the admin port.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod addresses;
 mod admin;
 mod allocator;

@@ -11,6 +11,8 @@
 //!
 //! It is apart from `tess-client` because it brings the replicas' compiler. `docs/build/queries.md` is the guide.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod snapshot;
 mod walk;
 mod watch;
@@ -24,8 +26,8 @@ use tess_execution::query::{Circumstances, QueryModule, Rows, Wanted};
 pub use tess_execution::query::{Query, Unfit};
 use tess_protocol::keys::CellSummary;
 use tess_protocol::{CellId, Certificate, Failure, Height, Time, Verdict};
+use tess_threads::run_blocking;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 
 use self::snapshot::Snapshot;
 pub use self::watch::Watch;
@@ -191,8 +193,7 @@ impl Querier {
     /// A run can take seconds, so it has a thread of its own.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let core = self.cores.clone().acquire_owned().await;
-        let done = spawn_blocking(move || (work(), core)).await;
-        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())).0
+        run_blocking(move || (work(), core)).await.0
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {

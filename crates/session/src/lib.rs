@@ -2,6 +2,8 @@
 //!
 //! Nothing here prints. What a user should hear in the course of a task goes to [`Session::remark`].
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod default_dir;
 mod heights;
 pub mod home;

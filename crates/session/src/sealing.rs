@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tess_client::{Keyring, Opened};
 use tess_interface::{Handler, Numbers, Type};
 use tess_protocol::TenantId;
-use tokio::task::spawn_blocking;
+use tess_threads::run_blocking;
 
 use crate::{Settings, values};
 
@@ -135,11 +135,11 @@ impl Sealing {
             return Ok(json);
         }
         let (keyring, kind) = (self.keyring()?, kind.clone());
-        spawn_blocking(move || {
+        run_blocking(move || {
             change(&keyring, kind.sealed_in(&mut json))?;
             Ok(json)
         })
-        .await?
+        .await
     }
 }
 

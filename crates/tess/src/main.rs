@@ -1,5 +1,7 @@
 //! The `tess` command. Each subcommand is a module under `commands`.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod commands;
 mod output;
 mod sdk_link;
@@ -251,8 +253,6 @@ fn runtime_with_pool_thread() -> Result<tokio::runtime::Runtime> {
     Ok(tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("pool")
-        // Sealing takes one of these for each request, and each takes megabytes. This many can share a sync of the keyring.
-        .max_blocking_threads(64)
         .enable_all()
         .build()?)
 }

@@ -136,7 +136,8 @@ impl Writer {
         {
             self.end_sync()?;
             let file = self.file.get_ref().as_file().try_clone()?;
-            self.syncing = Some(thread::spawn(move || file.sync_data()));
+            // Without a thread to spare, a later sync has more to do.
+            self.syncing = thread::Builder::new().spawn(move || file.sync_data()).ok();
         }
         Ok(span)
     }

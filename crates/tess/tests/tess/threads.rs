@@ -24,17 +24,25 @@ int pthread_create(void *thread, const void *with, void *work, void *on) {
     return EAGAIN;
 }"#;
 
-#[tokio::test]
-async fn a_subnet_that_is_widened_goes_on_with_the_threads_that_its_nodes_have() {
-    let dir = tempfile::tempdir().unwrap();
+async fn start(dir: &tempfile::TempDir) -> Net {
     // Another process writes the launcher, so that no child of ours can be holding it open when it is run.
     let install = r#"printf %s "$2" | cc -w -shared -fPIC -x c -DHERE="\"$PWD\"" -o threads.so - -ldl &&
         printf '#!/bin/sh\nLD_PRELOAD="%s" exec "%s" "$@"\n' "$PWD/threads.so" "$1" >tess && chmod +x tess"#;
     let installed =
-        Command::new("sh").current_dir(&dir).args(["-c", install, "sh", TESS, NO_THREADS]).status();
+        Command::new("sh").current_dir(dir).args(["-c", install, "sh", TESS, NO_THREADS]).status();
     assert!(installed.unwrap().success());
-    let options = tess_cluster::Options { nodes: 4, ..tess_cluster::Options::new(dir.path().join("tess")) };
-    let net = Net::of_any_size(options).await;
+    let options = tess_cluster::Options {
+        nodes: 4,
+        admin: true,
+        ..tess_cluster::Options::new(dir.path().join("tess"))
+    };
+    Net::of_any_size(options).await
+}
+
+#[tokio::test]
+async fn a_subnet_that_is_widened_goes_on_with_the_threads_that_its_nodes_have() {
+    let dir = tempfile::tempdir().unwrap();
+    let net = start(&dir).await;
     let operator = Client::new(net.cluster.folder().operator().unwrap());
 
     fs::write(dir.path().join("full"), "").unwrap();
@@ -49,4 +57,25 @@ async fn a_subnet_that_is_widened_goes_on_with_the_threads_that_its_nodes_have()
 
     assert_eq!(sums.iter().filter(|sum| **sum == 128).count(), 2);
     assert!(dir.path().join("refused").exists() && net.cluster.unexpected_exits().is_empty());
+}
+
+/// Bug 4040. A node with three cores or more would like to encode such a checkpoint on several threads.
+#[tokio::test]
+async fn a_large_checkpoint_is_written_with_the_threads_that_a_node_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let net = start(&dir).await;
+    let cell = net.install(2, &wat::parse_str(crate::large_states::CELL).unwrap()).await;
+
+    fs::write(dir.path().join("full"), "").unwrap();
+    let write = async |number: u32| {
+        let rows = encode(&[number * 1_000, 1_000, 900, 0, 0]);
+        net.pool.call(&user(number), cell, "write", &rows).await.unwrap().height
+    };
+    let last = join_all((0..30).map(write)).await.into_iter().max().unwrap();
+
+    eventually("a checkpoint", async || {
+        assert!(net.cluster.unexpected_exits().is_empty());
+        (net.cluster.metrics(node(0)).ok()?["tess_checkpoint_height"] >= last.0).then_some(())
+    })
+    .await;
 }
