@@ -710,4 +710,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3660 | [a gateway sent updates after it had ended their subscription](bug-3660-updates-after-a-subscriptions-end.md) |
 | 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) (open) |
 | 4040 | [a checkpoint that could not start a thread crashed every node](bug-4040-a-checkpoint-without-a-spare-thread.md) |
+| 4046 | [wipes in turn raised the suspicion of a restore for good](bug-4046-wipes-in-turn-raised-a-suspicion.md) |
 | 4090 | [a test let go of a port, and bound it later](bug-4090-a-port-was-let-go.md) |

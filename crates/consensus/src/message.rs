@@ -74,4 +74,6 @@ pub struct SyncResponse {
     pub position: Position,
     /// Rule `start.ask-marks`. Only for an asker that gave a nonce.
     pub round: Option<RoundReport>,
+    /// Rule `start.first-height`. The sender's, unless it has yet to join.
+    pub first_height: Option<Height>,
 }

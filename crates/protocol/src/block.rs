@@ -86,8 +86,7 @@ pub struct Block {
     pub end: EpochEnd,
     /// Rule `catch-up.same-chain`. When its maker last started or entered an epoch, by its own clock, or 0 if no maker proposed it.
     pub incarnation: Time,
-    /// Rule `restore.suspected`. The first height that its maker's data folder did not get from a backup or a snapshot on an empty
-    /// disk. It is 0 for a founder's folder.
+    /// Rules `start.first-height` and `restore.suspected`. The height since which its maker knows that the chain has lost nothing.
     pub maker_since: Height,
 }
 

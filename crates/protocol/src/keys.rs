@@ -188,7 +188,12 @@ pub fn suspected_restore() -> Vec<u8> {
     vec![CHAIN, 18]
 }
 
-/// The height at which the last such suspicion ended, if any has.
+/// The makers that have vouched and doubted during that suspicion.
+pub fn restore_tally() -> Vec<u8> {
+    vec![CHAIN, 20]
+}
+
+/// The height at which the operator last ended such a suspicion, if ever.
 pub fn cleared_restore() -> Vec<u8> {
     vec![CHAIN, 19]
 }

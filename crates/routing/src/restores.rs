@@ -1,28 +1,71 @@
 //! **`restore.suspected`.** Tells whether the chain may have lost blocks, which its state alone cannot show.
 //!
-//! A block names the height since which its maker's data folder has followed the chain. A restore is
-//! suspected from a block whose named height is above the height at which the last suspicion ended, until a
-//! block whose named height is not. So a new disk or a liar causes suspicion until another maker's block, and
-//! a restore of all nodes causes it until `end_restore`.
+//! A block names the height since which its maker knows the chain to have lost nothing (rule `start.first-height`).
+//! The maker *vouches* if that is not above the height of the last `end_restore`, and *doubts* otherwise.
+//!
+//! A restore is suspected from a block that doubts, and from the first block after a pause of 5 s, since that
+//! may be a liar's or a lagging survivor's. Voters check a block's date, so no maker can hide a pause.
+//!
+//! The suspicion ends by `end_restore`, or once over f makers have vouched. Their count begins again after a
+//! long pause, and at each maker's first doubt, so liars can delay the end only f times. An end by vouching settles
+//! nothing for later blocks: the next one that doubts raises the suspicion again.
 
-use tess_protocol::{Block, Height, Incarnation, keys};
+use std::time::Duration;
 
-use crate::BlockContext;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::{Block, Height, Incarnation, NodeSet, keys};
+use tess_state::State;
+
 use crate::layout::Rows;
+use crate::{BlockContext, Router};
+
+/// Longer than an idle round with a silent maker, and shorter than it takes to back a subnet up, stop it and restore it.
+const PAUSE_MIN: Duration = Duration::from_secs(5);
+/// Only so long a pause begins the count again, or a subnet whose every round is slow could never finish it.
+const RECOUNT_PAUSE_MIN: Duration = Duration::from_mins(1);
+/// For so many blocks after the count has begun, rounds go at the busy pace. The largest subnet has heard enough makers by then.
+const HURRIED_BLOCKS: u64 = 64;
+
+/// What the makers have said during the present suspicion.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Tally {
+    /// The height at which the count of `vouching` last began.
+    since: Height,
+    vouching: NodeSet,
+    doubting: NodeSet,
+}
 
 impl BlockContext {
-    /// A maker whose disk has followed the chain since the last suspicion ended shows that nothing has been lost since then.
-    /// To be called before any message runs.
-    pub fn judge_maker(&mut self, block: &Block) {
+    /// To be called before any message runs. The subnet tolerates so many `faults`.
+    pub fn judge_maker(&mut self, block: &Block, faults: usize) {
         if Incarnation::of(block).is_none() {
             return;
         }
-        let is_new = block.maker_since > Height::GENESIS
-            && block.maker_since > self.state.read(&keys::cleared_restore()).unwrap_or_default();
-        if !is_new {
-            self.clear_restore();
-        } else if !std::mem::replace(&mut self.router.suspects_restore, true) {
+        let vouches = block.maker_since == Height::GENESIS
+            || block.maker_since <= self.state.read(&keys::cleared_restore()).unwrap_or_default();
+        let parent: Block = self.state.read(&keys::last_block()).unwrap_or_default();
+        // Until a maker's block has won a round, the chain is dated one tick apart from 1970 on, and has nothing to lose.
+        let pause =
+            if parent.time.0 > parent.height.0 { block.time.since(parent.time) } else { Duration::ZERO };
+        if vouches && pause < PAUSE_MIN && !self.router.suspects_restore {
+            return;
+        }
+
+        let before: Option<Tally> = self.state.read(&keys::restore_tally());
+        let fresh = Tally { since: block.height, ..Tally::default() };
+        let mut tally = before.filter(|_| pause < RECOUNT_PAUSE_MIN).unwrap_or(fresh);
+        if vouches {
+            tally.vouching.insert(block.maker);
+        } else if !tally.doubting.contains(block.maker) {
+            tally = Tally { doubting: tally.doubting.union(NodeSet::only(block.maker)), ..fresh };
+        }
+
+        if tally.vouching.len() > faults {
+            self.end_suspicion();
+        } else if before != Some(tally) {
+            self.router.suspects_restore = true;
             self.state.put(&keys::suspected_restore(), &[]);
+            self.state.write(&keys::restore_tally(), &tally);
         }
     }
 
@@ -30,14 +73,32 @@ impl BlockContext {
         self.router.suspects_restore
     }
 
-    /// Returns whether a restore was suspected.
+    /// From now on, the makers that have doubted so far vouch. Returns whether a restore was suspected.
     pub fn clear_restore(&mut self) -> bool {
-        let was_suspected = std::mem::take(&mut self.router.suspects_restore);
+        let was_suspected = self.end_suspicion();
         if was_suspected {
             let height = self.height();
-            self.state.delete(&keys::suspected_restore());
             self.state.write(&keys::cleared_restore(), &height);
         }
         was_suspected
+    }
+
+    fn end_suspicion(&mut self) -> bool {
+        let was_suspected = std::mem::take(&mut self.router.suspects_restore);
+        if was_suspected {
+            self.state.delete(&keys::suspected_restore());
+            self.state.delete(&keys::restore_tally());
+        }
+        was_suspected
+    }
+}
+
+impl Router {
+    /// Whether more blocks may soon end the suspicion, so that an idle subnet should make them at once.
+    pub fn awaits_vouching(&self, state: &mut State, height: Height) -> bool {
+        self.suspects_restore
+            && state
+                .read(&keys::restore_tally())
+                .is_some_and(|it: Tally| !it.vouching.is_empty() && height.above(it.since) < HURRIED_BLOCKS)
     }
 }

@@ -65,6 +65,19 @@ impl Sim {
         }
     }
 
+    /// What `tess backup` keeps of this node: its checkpoint, and no log.
+    pub fn backup(&self, number: usize) -> MemoryDisk {
+        let copy = self.nodes[number].disk.fork();
+        let others = copy.list().into_iter().flatten().filter(|name| !name.starts_with("state-"));
+        others.for_each(|name| copy.remove(&name).expect("the copy is healthy"));
+        copy
+    }
+
+    /// Restarts them on copies of a [backup](Self::backup).
+    pub fn restore(&mut self, nodes: impl IntoIterator<Item = usize>, backup: &MemoryDisk) {
+        nodes.into_iter().for_each(|number| self.restart_on(number, backup.fork()));
+    }
+
     /// Restarts them with a byte flipped somewhere on each disk.
     pub fn damage(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for number in nodes {

@@ -104,7 +104,7 @@ impl Sim {
     pub fn report_first_round(&mut self, peer: usize, asker: usize) {
         let signer = Signer::new(self.network.clone(), &self.nodes[peer].identity, None, self.now);
         let round = Some(signer.report(self.nodes[asker].identity.node.index, self.now));
-        let report = SyncResponse { position: Position::default(), round };
+        let report = SyncResponse { position: Position::default(), round, first_height: None };
         self.inject(peer, asker, &PeerMessage::Consensus(Epoch::FIRST, Message::SyncResponse(report)));
     }
 

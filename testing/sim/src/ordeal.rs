@@ -180,14 +180,6 @@ fn rotting_row(node: usize) -> (Vec<u8>, Vec<u8>) {
     row(node * 20)
 }
 
-/// What `tess restore` leaves: a checkpoint, and no log.
-fn checkpoint_of(disk: &MemoryDisk) -> MemoryDisk {
-    let copy = disk.fork();
-    let others = copy.list().into_iter().flatten().filter(|name| !name.starts_with("state-"));
-    others.for_each(|name| copy.remove(&name).expect("the copy is healthy"));
-    copy
-}
-
 impl Ordeal {
     fn new(mut rng: Rng) -> Self {
         let (subnets, nodes) = pick(
@@ -223,7 +215,7 @@ impl Ordeal {
         sim.save_disk(0..size);
         sim.let_client_give_up(false);
 
-        let backup = checkpoint_of(&sim.nodes[0].disk);
+        let backup = sim.backup(0);
         if rng.u8(0..8) == 0 {
             tracing::info!("restoring the whole subnet");
             sim.kill(0..size);
@@ -323,7 +315,7 @@ impl Ordeal {
             }
             Fault::Wipe => sim.wipe(victims),
             Fault::Rewind => sim.rewind(victims),
-            Fault::Restore => victims.for_each(|node| sim.restart_on(node, self.backup.fork())),
+            Fault::Restore => sim.restore(victims, &self.backup),
             Fault::Damage => sim.damage(victims),
         }
         nodes

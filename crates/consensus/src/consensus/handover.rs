@@ -59,7 +59,7 @@ impl Consensus {
         let old = std::mem::replace(self, Self::new(signer, beacon_key, timing, base, Vec::new(), now));
         (self.clocks, self.pacemaker, self.makers, self.ended) =
             (old.clocks, old.pacemaker, old.makers, old.ended);
-        (self.stop_at, self.first_height) = (old.stop_at, old.first_height);
+        (self.stop_at, self.first_heights) = (old.stop_at, old.first_heights);
         self.outbox.continue_from(&old.outbox);
         let replaced = old.committee.subnet().seats_replaced_by(&self.committee.subnet().members);
         self.first_of_epoch = Some(first_height);

@@ -66,8 +66,11 @@ impl Consensus {
         }
     }
 
-    pub(super) fn on_report(&mut self, from: NodeIndex, SyncResponse { position, round }: SyncResponse) {
+    pub(super) fn on_report(&mut self, from: NodeIndex, report: SyncResponse) {
+        let SyncResponse { position, round, first_height } = report;
         self.sync.heard(from, position);
+        self.first_heights.heard(from, first_height);
+        self.inherit_first_height();
         round.into_iter().for_each(|round| self.signer.hear(from, round));
     }
 

@@ -190,7 +190,11 @@ fn reports_meant_for_an_earlier_life_do_not_count() {
             stage.net.inject(
                 peer as u8,
                 voter,
-                Message::SyncResponse(SyncResponse { position: Position::default(), round }),
+                Message::SyncResponse(SyncResponse {
+                    position: Position::default(),
+                    round,
+                    first_height: None,
+                }),
             );
         }
         stage.net.run(secs(1));

@@ -12,7 +12,6 @@ use probe::{Message, Op, Record, script};
 use tess_crypto::{Hash, SecretKey};
 use tess_execution::{Executed, Executor, Summary};
 use tess_hostile::Attack;
-use tess_protocol::Epoch;
 use tess_protocol::api::Rejection;
 use tess_protocol::directory::Ownership;
 use tess_protocol::keys::{self, CellSummary, KeyRange};
@@ -20,6 +19,7 @@ use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::manager::{ADMIT, Admit, CREATE, Create, DEPLOY, Quotas, Tenant};
 use tess_protocol::stamp::OrderDate;
 use tess_protocol::*;
+use tess_protocol::{Epoch, NodeIndex};
 use tess_routing::StreamHead;
 use tess_routing::{BlockContext, Router};
 use tess_state::State;
@@ -65,6 +65,8 @@ pub(crate) struct Host {
     /// For the next block.
     pub(crate) incarnation: Time,
     pub(crate) maker_since: Height,
+    /// Without one, node 0 makes the blocks, but the nodes take turns while a restore is suspected.
+    pub(crate) maker: Option<NodeIndex>,
     /// By how many microseconds its clocks are fast.
     pub(crate) clock_error: i64,
     pub(crate) calls: Vec<SignedCall>,
@@ -106,7 +108,7 @@ impl Net {
         Self::with_nodes(subnets, 1)
     }
 
-    /// The number of nodes matters only to the authors' shares.
+    /// The number of nodes matters only to the authors' shares, and to rule `restore.suspected`.
     pub(crate) fn with_nodes(subnets: u16, nodes: u8) -> Self {
         let mut net = Self::without_tenants(subnets, 0, nodes);
         net.admit(SHOP, Quotas::default());
@@ -130,6 +132,7 @@ impl Net {
                 twin: Some(replica()),
                 incarnation: Time(1),
                 maker_since: Height::GENESIS,
+                maker: None,
                 clock_error: 0,
                 calls,
                 parcels,
@@ -338,6 +341,7 @@ impl Net {
             }
         }
         self.now = self.now + BLOCK_INTERVAL;
+        let nodes = self.network.subnets[usize::from(subnet)].members.len() as u64;
         let host = &mut self.subnets[usize::from(subnet)];
         let batch = Batch::seal(0, &host.calls, &host.parcels, &host.draws);
         (host.calls, host.parcels, host.draws) = Default::default();
@@ -345,9 +349,11 @@ impl Net {
         let payload = Payload { batches: vec![batch.id()], gas: self.gas };
         let time = Time(self.now.0.saturating_add_signed(host.clock_error)).max(parent.time + Block::TICK);
         let (height, parent) = (parent.height.next(), parent.hash());
+        let turn = if host.summary.suspects_restore { height.0 % nodes } else { 0 };
         let block = Block {
             height,
             parent,
+            maker: host.maker.unwrap_or(NodeIndex(turn as u8)),
             time,
             payload,
             incarnation: host.incarnation,

@@ -186,7 +186,7 @@ fn a_home_that_is_restored_to_before_a_new_list_creates_no_second_cell() {
 }
 
 #[test]
-fn a_maker_with_a_new_disk_or_a_liar_holds_requests_only_until_anothers_block_and_keeps_their_order() {
+fn a_maker_with_a_new_disk_or_a_liar_holds_requests_only_until_others_vouch_and_keeps_their_order() {
     let mut net = Net::of(1);
     let [house] = net.probes([0]);
     set_everywhere(&mut net, &family(&[0], &[house]));

@@ -34,7 +34,7 @@ pub(crate) const RESTORED: &str = "restored";
 pub(crate) const FROM_BACKUP: &str = "from-backup";
 /// It outlasts restarts as well.
 pub(crate) const PERMITTED: &str = "permitted";
-/// It is followed by the folder's [`first_height`], and stays for good.
+/// It is followed by the folder's [`first_height`]. Of several, the highest counts.
 const FIRST_HEIGHT: &str = "first-height-";
 
 /// Why a replica cannot tell from its own disk how far the chain has come, and so reports to no peer.
@@ -133,12 +133,23 @@ pub(crate) fn provenance(disk: &dyn Disk) -> io::Result<Provenance> {
     }
 }
 
-/// Rule `restore.suspected`. See [`tess_protocol::Block::maker_since`]. It is unknown until an empty or restored disk has joined.
+/// Rule `start.first-height`. It is unknown until an empty or restored disk has joined.
 pub(crate) fn first_height(disk: &dyn Disk) -> io::Result<Option<Height>> {
     let names = disk.list()?;
     let is_joining = names.iter().any(|name| [JOINING, RESTORED, FROM_BACKUP].contains(&name.as_str()));
     let marked = names.iter().filter_map(|name| name.strip_prefix(FIRST_HEIGHT)?.parse().ok()).max();
     Ok((!is_joining).then_some(Height(marked.unwrap_or(0))))
+}
+
+/// Does nothing unless the disk has joined, and says a higher one.
+pub(crate) fn lower_first_height(disk: &dyn Disk, height: Height) -> io::Result<()> {
+    if first_height(disk)? <= Some(height) {
+        return Ok(());
+    }
+    let mark = format!("{FIRST_HEIGHT}{height}");
+    disk.open(&mark)?;
+    let others = disk.list()?.into_iter().filter(|name| name.starts_with(FIRST_HEIGHT) && *name != mark);
+    others.into_iter().try_for_each(|name| disk.remove(&name))
 }
 
 /// To be called once the replica is repaired (rule `start.repaired`), so that its log speaks for itself.

@@ -46,6 +46,7 @@ mod snapshots;
 mod staleness;
 mod stories;
 mod streams;
+mod suspicion;
 mod two_chains;
 mod uncertified_outcomes;
 mod unfinalized;
