@@ -4,9 +4,9 @@
 //! fetches only subtrees that differ from its state and its earlier downloads, which it finds by *outlines*
 //! of up to 127 branches.
 //!
-//! A download is saved as it goes, in *partial tries*, and starts again once it has fetched four times the
-//! largest of them. Beside a checkpoint that cannot be opened, a *repair record* names them in place of a
-//! manifest.
+//! A download is saved as it goes, in *partial tries*. It starts again once it has fetched four times the
+//! largest of them for roots that it has left, so one whose root stays the same always ends. Beside a
+//! checkpoint that cannot be opened, a *repair record* names the partial tries in place of a manifest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +20,8 @@ use crate::{Checkpoint, Error, State, VersionNumber, hashing};
 
 const REQUEST_BYTES_MAX: usize = 64 << 10;
 const SPILL_BYTES_MAX: usize = 32 << 20;
-/// Rule `snapshot.pieces`. A download starts again once it has fetched this many times the size of its largest partial trie. Most of what
-/// it has on disk is then out of date, and its target is changing about as fast as it can fetch.
+/// Rule `snapshot.pieces`. A download starts again once it has fetched, for earlier roots, this many times the size of its largest partial
+/// trie. Most of what it has on disk is then out of date, and its target is changing about as fast as it can fetch.
 const FETCHED_PER_PARTIAL_TRIE_MAX: u64 = 4;
 
 /// A fetch of the trie under a certified root. It works inside a [`State`], which can go on
@@ -37,6 +37,7 @@ pub struct Download {
     /// The requests that have had no response, by number.
     open: BTreeMap<u64, Vec<Want>>,
     next_number: u64,
+    restarts: u32,
     /// The state keeps its partial tries for as long as this lives.
     claim: Arc<()>,
 }
@@ -56,7 +57,15 @@ pub enum Received {
 
 impl Download {
     pub fn new(version: VersionNumber, root: Hash) -> Self {
-        Self { version, root, wants: None, open: BTreeMap::new(), next_number: 0, claim: Arc::new(()) }
+        Self {
+            version,
+            root,
+            wants: None,
+            open: BTreeMap::new(),
+            next_number: 0,
+            restarts: 0,
+            claim: Arc::new(()),
+        }
     }
 
     /// Withdraws the open requests, and turns to this root, which may be the same. What was fetched is used where
@@ -123,15 +132,25 @@ impl Download {
         let interval_bytes = SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
         let is_due = state.partial_tries.unspilled_bytes > interval_bytes && !state.is_checkpointing();
         let Some(store) = state.store.as_ref().filter(|_| is_due) else { return Ok(None) };
-        let spilled_bytes = state.partial_tries.fetched_bytes
-            - std::mem::take(&mut state.partial_tries.unspilled_bytes) as u64;
-        if spilled_bytes > FETCHED_PER_PARTIAL_TRIE_MAX * store.largest_partial_trie_bytes() {
+        let partial_tries = &mut state.partial_tries;
+        // The size is that of the last spill, so what has come since does not count.
+        let unspilled_bytes = std::mem::take(&mut partial_tries.unspilled_bytes) as u64;
+        let current = partial_tries.tries.iter().filter(|it| state.trie.nodes.hash(it.root) == self.root);
+        let current_bytes = current.map(|it| it.fetched_bytes).sum::<u64>();
+        let earlier_bytes = partial_tries.fetched_bytes.saturating_sub(current_bytes.max(unspilled_bytes));
+        if earlier_bytes > FETCHED_PER_PARTIAL_TRIE_MAX * store.largest_partial_trie_bytes() {
             probe!("catch-up: a download that does not converge starts again");
             state.partial_tries.discard(&mut state.trie);
+            self.restarts += 1;
             self.attach(state);
         }
         probe!("catch-up: a download is spilled to disk");
         state.checkpoint_partial_tries().map(Some)
+    }
+
+    /// How often it has started again because its target changed as fast as it fetched.
+    pub fn restarts(&self) -> u32 {
+        self.restarts
     }
 
     pub fn is_complete(&self) -> bool {

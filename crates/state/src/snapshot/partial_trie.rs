@@ -88,7 +88,11 @@ impl State {
         if tries.len() >= PARTIAL_TRIES_MAX {
             probe!("catch-up: the least of many partial tries is given up");
             let least = (0..tries.len()).min_by_key(|index| tries[*index].fetched_bytes);
-            nodes.release(tries.remove(least.unwrap_or(0)).root);
+            let least = tries.remove(least.unwrap_or(0));
+            if nodes.hash(least.root) == nodes.hash(root) {
+                fetched_bytes += least.fetched_bytes;
+            }
+            nodes.release(least.root);
         }
         tries.push(PartialTrie { root, fetched_bytes });
         let mut wants = Vec::new();

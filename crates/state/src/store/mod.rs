@@ -101,8 +101,10 @@ impl Store {
         }
     }
 
-    /// The size on disk of the largest partial trie, as last saved.
+    /// The size on disk of the largest partial trie, as last saved. One that has nodes of the old format may have them all.
     pub(crate) fn largest_partial_trie_bytes(&self) -> u64 {
-        self.manifest.partial_tries.iter().map(|(_, place, _)| place.subtree_bytes()).max().unwrap_or(0)
+        let Manifest { partial_tries, old_live_bytes, .. } = &self.manifest;
+        let bytes = |place: Place| place.subtree_bytes() + u64::from(place.has_old()) * old_live_bytes;
+        partial_tries.iter().map(|(_, place, _)| bytes(*place)).max().unwrap_or(0)
     }
 }

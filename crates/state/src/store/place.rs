@@ -61,6 +61,9 @@ const SIZE: Field = Field { shift: 68, bits: 10 };
 const OLD_RECORD: Field = Field { shift: 0, bits: 64 };
 const IS_OLD_LEAF: Field = Field { shift: 64, bits: 1 };
 
+const LEVEL_MAX: u64 = (1 << LEVEL.bits) - 1;
+const TO_NEAREST: u32 = 1 << 31;
+
 /// Names a record, in 80 bits.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Place(pub(super) [u8; 10]);
@@ -109,13 +112,17 @@ impl Place {
     }
 
     pub(super) fn twig(address: Address, written_entries: u32, summary: Summary) -> Self {
+        // Rounding to the nearest drops whatever adds under a 32nd, and a cell's keys can make a chain of twigs that each add so
+        // little. So past the levels that are counted, a size is rounded up or down by chance, and is right on average.
+        let scattered = (address.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> u32::BITS) as u32;
+        let rounding = if u64::from(summary.level) > LEVEL_MAX { scattered } else { TO_NEAREST };
         let fields = [
             (ADDRESS, address),
             (WRITTEN_ENTRIES, written_entries.into()),
             (IS_INCOMPLETE, summary.is_incomplete.into()),
             (HAS_OLD, summary.has_old.into()),
-            (LEVEL, u64::from(summary.level).min((1 << LEVEL.bits) - 1)),
-            (SIZE, encode_size(summary.bytes.min(Stream::BYTES_MAX))),
+            (LEVEL, u64::from(summary.level).min(LEVEL_MAX)),
+            (SIZE, encode_size(summary.bytes.min(Stream::BYTES_MAX), rounding)),
         ];
         Self::new(Kind::Twig, fields)
     }
@@ -199,7 +206,8 @@ impl Place {
         self.kind() == Kind::Old || (self.is_twig() && self.get(HAS_OLD) == 1)
     }
 
-    /// What its subtree takes on the disk, to within a few percent, without the nodes that are in the old format.
+    /// What its subtree takes on the disk, without the nodes that are in the old format. That is right to within a few percent,
+    /// or some tens of them where keys lie very deep.
     #[inline]
     pub(super) fn subtree_bytes(self) -> u64 {
         match self.kind() {
@@ -210,10 +218,11 @@ impl Place {
     }
 }
 
-/// A floating-point number with five significant bits.
-fn encode_size(bytes: u64) -> u64 {
+/// A floating-point number with five significant bits. `rounding` is the share of its last bit that is added before the rest is cut off.
+fn encode_size(bytes: u64, rounding: u32) -> u64 {
     let shift = bytes.max(16).ilog2() - 4;
-    16 * u64::from(shift) + ((bytes + (1 << shift) / 2) >> shift)
+    let added = (u128::from(rounding) << shift >> u32::BITS) as u64;
+    16 * u64::from(shift) + ((bytes + added) >> shift)
 }
 
 fn decode_size(code: u64) -> u64 {
@@ -271,7 +280,7 @@ mod tests {
     #[test]
     fn a_size_is_kept_to_within_a_thirtieth() {
         for bytes in (0..100).chain((7..55).flat_map(|bit| [(1 << bit) - 1, 1 << bit, 33 << (bit - 5)])) {
-            assert!(decode_size(encode_size(bytes)).abs_diff(bytes) <= bytes / 30, "{bytes}");
+            assert!(decode_size(encode_size(bytes, TO_NEAREST)).abs_diff(bytes) <= bytes / 30, "{bytes}");
         }
     }
 }

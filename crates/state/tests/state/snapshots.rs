@@ -498,6 +498,77 @@ fn a_download_that_cannot_keep_up_takes_a_bounded_part_of_the_disk() {
     scene.finish();
 }
 
+/// A spine with a deep chain of rows for each tooth, which makes each tooth a twig below the one before.
+fn comb(teeth: usize, rng: &mut Rng) -> Model {
+    let mut row = |tooth: usize, depth: usize| {
+        let mut key = vec![0; 200];
+        for bit in [tooth, teeth + depth] {
+            key[bit / 8] |= 128 >> (bit % 8);
+        }
+        (key, vec![rng.u8(..); 20])
+    };
+    (0..teeth).flat_map(|tooth| (0..496).map(move |depth| (tooth, depth))).map(|(a, b)| row(a, b)).collect()
+}
+
+/// Fetches as a backup does, one request at a time. The target moves after each `bytes_per_target`, until `moves` are used up.
+/// Returns the bytes fetched, and fails if the download starts again.
+fn fetch_in_order(model: Model, client: Keeper, moves: u64, bytes_per_target: usize) -> usize {
+    let (mut scene, rng) = (Scene::new(model, client), &mut Rng::with_seed(0));
+    let mut moved = 0;
+    while let Some(request) = scene.download.requests(&mut scene.client, 1).pop() {
+        let response = scene.server.serve(&request);
+        scene.bytes += borsh::object_length(&response).unwrap();
+        assert_eq!(scene.download.receive(&mut scene.client, response), Received::True);
+        let mut part = scene.download.spill(&mut scene.client).unwrap();
+        while let Some(next) = part {
+            part = write_part(&mut scene.client, next);
+        }
+        let probes = tess_failpoints::take_probe_counts();
+        assert!(!probes.contains_key("catch-up: a download that does not converge starts again"));
+        if moved < moves && scene.bytes > (moved as usize + 1) * bytes_per_target {
+            moved += 1;
+            scene.move_on(1 + moved, rng, 50_000);
+        }
+    }
+    assert_eq!(moved, moves);
+    scene.finish().1
+}
+
+/// Bug 4006.
+#[test]
+fn a_download_of_deep_keys_ends_whether_or_not_its_target_moves() {
+    let model = comb(700, &mut Rng::with_seed(1));
+    for moves in [0, 9] {
+        let bytes = fetch_in_order(model.clone(), open(&MemoryDisk::new(), 8 << 20).0, moves, 3 << 20);
+        assert!(bytes < size(&model) * 3 / 2, "{bytes}");
+    }
+}
+
+/// Bug 4006. The cleaner and the size of pages go by that estimate too.
+#[test]
+fn a_store_knows_its_size_however_deep_its_keys_lie() {
+    let (disk, model) = (MemoryDisk::new(), comb(400, &mut Rng::with_seed(1)));
+    let (mut state, _) = open(&disk, 1 << 20);
+    model.iter().for_each(|(key, value)| state.put(key, value));
+    state.commit(0).unwrap();
+    save(&mut state, 0);
+
+    let (estimate, bytes) = (state.saved_bytes_if_over_budget().unwrap(), disk.bytes_used());
+    assert!((bytes / 2..bytes * 2).contains(&estimate), "{estimate} for {bytes}");
+}
+
+/// Bug 4044. The outlines that find the changed rows are much larger than those rows.
+#[test]
+fn a_download_beside_a_store_of_the_old_format_ends_whether_or_not_its_target_moves() {
+    let old = Model::from_iter((0..1u32 << 17).map(|row| (row.to_be_bytes().to_vec(), vec![1; 100])));
+    let mut new = old.clone();
+    new.values_mut().step_by(300).for_each(|value| value[0] ^= 1);
+    let disk = crate::old_format::old_store(&old, 0);
+    for moves in [0, 3] {
+        fetch_in_order(new.clone(), open(&disk.fork(), 1 << 20).0, moves, 200 << 10);
+    }
+}
+
 /// Bug 142. Each refresh is interrupted once, and both of its lives save partial tries.
 #[test]
 fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {
