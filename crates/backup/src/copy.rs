@@ -14,6 +14,8 @@ use crate::Copied;
 use crate::tip::{check_may_lead_to, check_not_behind, read_ancestry};
 
 pub(crate) const MEMORY_BUDGET_BYTES: usize = 256 << 20;
+/// Rule `snapshot.pieces`. A copy whose download has started again so often would never end.
+const RESTARTS_MAX: u32 = 3;
 
 pub(crate) trait Source {
     /// Of the newest state that it can serve.
@@ -80,11 +82,13 @@ pub(crate) fn copy(
     state.clean()?;
     // This removes the manifest before the new one. Were it kept, a folder that lost the new one would pass for the earlier backup.
     drop(state);
-    let (_, kept) = State::open(to, MEMORY_BUDGET_BYTES)?;
+    let (_, kept) = State::open(to.clone(), MEMORY_BUDGET_BYTES)?;
     ensure!(
         kept.is_some_and(|kept| kept.note == encode(&certificate)),
         "what was written cannot be read back; use an empty folder, on another disk"
     );
+    // An interrupted copy leaves bytes past the end of its segments, which would pass for those of a lost manifest.
+    tess_state::cut_segments_to_manifest(&*to)?;
     Ok(Copied { certificate, bytes, passed_over: source.passed_over(), mended })
 }
 
@@ -114,8 +118,16 @@ fn fetch(
         let response = source.serve(request)?;
         *bytes += encode(&response).len() as u64;
         let received = download.receive(state, response);
+        let restarts = download.restarts();
         if let Some(first) = download.spill(state)? {
             write(state, first)?;
+        }
+        if download.restarts() > restarts {
+            state.clean()?;
+            ensure!(
+                download.restarts() < RESTARTS_MAX,
+                "the source's state changes faster than it can be fetched. Try from a nearer machine, or when the subnet is less busy"
+            );
         }
         state.health()?;
         ensure!(received != Received::Ignored, "the source answered another question");

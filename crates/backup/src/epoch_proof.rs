@@ -11,6 +11,9 @@ use tess_protocol::{Epoch, Network, SubnetId, decode, encode};
 
 use crate::shelf::read_small_file;
 
+/// Older releases kept no proof in a backup.
+pub(crate) const KEPT_SINCE_VERSION: u16 = 14;
+
 /// Each epoch has a file of its own, so that an interrupted refresh leaves the last backup's.
 fn file_name(epoch: Epoch) -> String {
     format!("state-epoch-proof-{epoch}")
@@ -27,12 +30,15 @@ pub(crate) fn read(
     let Some(bytes) = read_small_file(backup, &name)? else { return Ok(None) };
     let change = decode::<EpochChange>(&bytes).ok();
     let change = change.filter(|it| it.subnet() == subnet && it.config == *epoch && it.is_genuine(network));
-    change.map(Some).with_context(|| {
-        format!(
-            "the backup's {name} is damaged. Refresh the backup, or put a node's keys/epoch-of-{subnet} in that file's \
-             place. Without the file, the subnet can be restored, but other subnets may not hear it until it renews its shares"
-        )
-    })
+    change.map(Some).with_context(|| trouble(subnet, epoch.epoch, "damaged"))
+}
+
+pub(crate) fn trouble(subnet: SubnetId, epoch: Epoch, what: &str) -> String {
+    format!(
+        "the backup's {} is {what}. Refresh the backup from a node that has that proof, or put a node's keys/epoch-of-{subnet} in that \
+         file's place. Without the file, the subnet can be restored, but other subnets may not hear it until it renews its shares",
+        file_name(epoch)
+    )
 }
 
 pub(crate) fn keep(backup: &DataFolder, network: &Network, change: &EpochChange) -> Result<()> {

@@ -17,12 +17,13 @@ mod tip;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tess_disk::Disk;
 use tess_node::DataFolder;
 use tess_protocol::epoch::EpochChange;
-use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId};
+use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, PROTOCOL_VERSION, Subnet, SubnetId};
 use tess_replica::{DiskVersion, PeerMessage};
 
 pub use crate::copy::UnknownSubnet;
@@ -31,6 +32,8 @@ use crate::remote::Remote;
 pub use crate::restore::Restore;
 use crate::shelf::{Shelf, UNFINISHED};
 use crate::tip::{NoSuccessor, Tip};
+
+const PROOF_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Copied {
     pub certificate: Certificate,
@@ -55,12 +58,13 @@ pub fn reserve(admin: &str, height: Height) -> Result<bool> {
 }
 
 /// Makes `folder` a backup of the node with this admin address, or brings it up to date. Until this succeeds, the
-/// backup that was there stays whole.
-pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
+/// backup that was there stays whole. It ends with the checks that [`verify`] and a restore begin with.
+pub fn export(network: &Network, admin: &str, path: &Path) -> Result<Copied> {
+    check_release(admin)?;
     let mut node = Remote::new(admin);
     let offer = node.certificate()?;
     let subnet = check(network, offer.header.subnet, offer)?.header.subnet;
-    let folder = Arc::new(open_to_refresh(network, subnet, folder)?);
+    let folder = Arc::new(open_to_refresh(network, subnet, path)?);
     let (held, mut fetched) = (Tip::of_backup(&folder)?, None);
     let faults = network.subnet(subnet).map_or(0, Subnet::faults);
     let fetch_proof =
@@ -83,9 +87,28 @@ pub fn export(network: &Network, admin: &str, folder: &Path) -> Result<Copied> {
     let copied = copied?;
     fetched.filter(|_| held.is_none()).iter().try_for_each(|first| first.keep(&folder))?;
     folder.remove(UNFINISHED)?;
-    // The epoch may have changed during the copy.
-    fetch_proof(&node)?.iter().try_for_each(keep_proof)?;
-    Ok(copied)
+    let mut backup =
+        Shelf::in_folder(folder.clone(), path, network).context("what was written cannot be restored")?;
+    // The epoch may have changed during the copy, and a node saves the proof of that a moment after it offers the state.
+    let deadline = Instant::now() + PROOF_WAIT;
+    loop {
+        fetch_proof(&node)?.iter().try_for_each(keep_proof)?;
+        match backup.check_epoch_proof(network) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(PROOF_WAIT / 50),
+            checked => return checked.map(|()| copied),
+        }
+    }
+}
+
+/// Fails if the node runs an older release, which may be unable to read what this one writes. Only that release can restore its network.
+fn check_release(admin: &str) -> Result<()> {
+    let version = Remote::new(admin).version()?;
+    ensure!(
+        version >= PROTOCOL_VERSION,
+        "the node runs protocol version {version}, and could not be restored from a backup that this `tess` makes, so nothing was \
+         written. Use that release's `tess` until the nodes are upgraded"
+    );
+    Ok(())
 }
 
 fn open_to_refresh(network: &Network, subnet: SubnetId, path: &Path) -> Result<DataFolder> {
@@ -112,9 +135,7 @@ fn keeper(subnet: SubnetId) -> NodeId {
 pub fn verify(network: &Network, backup: &Path, scratch: &Path) -> Result<Copied> {
     let mut backup = Shelf::open(backup, network)?;
     let subnet = backup.certificate.header.subnet;
-    if let Some(epoch) = backup.epoch()? {
-        epoch_proof::read(&*backup.folder, network, subnet, &epoch)?;
-    }
+    backup.check_epoch_proof(network)?;
     copy(
         network,
         subnet,

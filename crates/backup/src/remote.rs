@@ -51,7 +51,21 @@ impl<'a> Remote<'a> {
         Ok(changes.into_iter().find(|change| change.subnet() == subnet))
     }
 
+    /// The protocol version that the node says it runs.
+    pub(crate) fn version(&self) -> Result<u16> {
+        let read = || {
+            let metrics = String::from_utf8(self.exchange("/metrics", &[])?)?;
+            let version = metrics.lines().find_map(|line| line.strip_prefix("tess_protocol_version "));
+            anyhow::Ok(version.context("its metrics name none")?.parse()?)
+        };
+        read().with_context(|| format!("no protocol version from the admin port {}", self.address))
+    }
+
     fn post<T: BorshDeserialize>(&self, path: &str, body: &[u8]) -> Result<T> {
+        Ok(decode(&self.exchange(path, body)?)?)
+    }
+
+    fn exchange(&self, path: &str, body: &[u8]) -> Result<Vec<u8>> {
         let mut socket = match self.answered.get() {
             Some(address) => TcpStream::connect_timeout(address, CONNECT_TIMEOUT)?,
             None => tess_net::connect_blocking(self.address, CONNECT_TIMEOUT)?,
@@ -68,7 +82,7 @@ impl<'a> Remote<'a> {
         let end = reply.windows(4).position(|bytes| bytes == b"\r\n\r\n").context("its reply is not HTTP")?;
         let body = &reply[end + 4..];
         ensure!(reply.starts_with(OK), "it says: {}", String::from_utf8_lossy(body).trim());
-        Ok(decode(body)?)
+        Ok(body.into())
     }
 }
 

@@ -13,6 +13,7 @@ use tess_replica::DiskVersion;
 use tess_state::{SnapshotRequest, SnapshotResponse, State};
 
 use crate::copy::{MEMORY_BUDGET_BYTES, Source, check};
+use crate::epoch_proof;
 
 /// An empty file, which is in a backup from the start of a refresh until that has succeeded or been refused.
 pub(crate) const UNFINISHED: &str = "state-refresh-unfinished";
@@ -27,7 +28,11 @@ pub(crate) struct Shelf {
 
 impl Shelf {
     pub(crate) fn open(path: &Path, network: &Network) -> Result<Self> {
-        let folder = Arc::new(DataFolder::read_only(path)?);
+        Self::in_folder(Arc::new(DataFolder::read_only(path)?), path, network)
+    }
+
+    /// `folder` is at `path`.
+    pub(crate) fn in_folder(folder: Arc<DataFolder>, path: &Path, network: &Network) -> Result<Self> {
         // Version 1 has no other way to a later one.
         ensure!(
             !Log::exists(&*folder)? || DiskVersion::find(&*folder)?.version() == Some(1),
@@ -67,6 +72,17 @@ impl Shelf {
     /// The epoch that the state is in, unless that is the first.
     pub(crate) fn epoch(&mut self) -> Result<Option<EpochConfig>> {
         Ok(self.row(&EpochConfig::KEY)?.as_deref().map(decode).transpose()?)
+    }
+
+    /// Fails unless the backup has the proof of its state's epoch, or needs none.
+    pub(crate) fn check_epoch_proof(&mut self, network: &Network) -> Result<()> {
+        let (subnet, Some(epoch)) = (self.certificate.header.subnet, self.epoch()?) else { return Ok(()) };
+        let proof = epoch_proof::read(&*self.folder, network, subnet, &epoch)?;
+        ensure!(
+            proof.is_some() || self.version()? < epoch_proof::KEPT_SINCE_VERSION,
+            epoch_proof::trouble(subnet, epoch.epoch, "missing")
+        );
+        Ok(())
     }
 
     /// The oldest protocol version that may go on from this state.

@@ -41,7 +41,7 @@ pub use part::{Checkpoint, Written};
 pub(crate) use place::{Place, Stored};
 pub(crate) use reading::Reading;
 pub(crate) use record::{PageNode, Record};
-pub use recovery::{Restored, is_own_file, segment_past_manifest};
+pub use recovery::{Restored, cut_segments_to_manifest, is_own_file, segment_past_manifest};
 pub use scrub::Scrub;
 pub(crate) use segments::Segments;
 pub(crate) use twig::{Twig, TwigRange};

@@ -35,19 +35,33 @@ pub fn is_own_file(name: &str) -> bool {
 /// A segment with bytes that were written after the newest manifest which can be read. They are of a later checkpoint, which was
 /// never finished or has lost its manifest. [`State::open`] removes such files, and this changes nothing.
 pub fn segment_past_manifest(disk: &dyn Disk) -> Result<Option<String>, Error> {
-    let names = disk.list()?;
+    Ok(segments_past_manifest(disk)?.into_iter().next().map(|(name, _)| name))
+}
+
+/// Cuts such bytes off. No state may be open on the disk, and no later manifest may be missing.
+pub fn cut_segments_to_manifest(disk: &dyn Disk) -> Result<(), Error> {
+    for (name, counted) in segments_past_manifest(disk)? {
+        let file = disk.open(&name)?;
+        file.truncate(counted).and_then(|()| file.sync())?;
+    }
+    Ok(())
+}
+
+/// Each with the size that the manifest gives it.
+fn segments_past_manifest(disk: &dyn Disk) -> Result<Vec<(String, u64)>, Error> {
+    let (names, mut found) = (disk.list()?, Vec::new());
     let manifests = names.iter().filter(|name| manifest::FILE_NAMES.contains(&name.as_str()));
     let manifests = manifests.flat_map(|name| Manifest::read(disk, name, &mut Vec::new()));
-    let Some(newest) = manifests.max_by_key(|it| it.sequence) else { return Ok(None) };
+    let Some(newest) = manifests.max_by_key(|it| it.sequence) else { return Ok(found) };
     for (name, number) in names.iter().filter_map(|name| Some((name, segments::number_of(name)?))) {
         let counted = newest.sizes().find(|(own, _)| *own == number).map(|(_, bytes)| bytes);
         if let Some(counted) = counted.or((number >= newest.next_segment_number).then_some(0))
             && disk.open(name)?.size()? > counted
         {
-            return Ok(Some(name.clone()));
+            found.push((name.clone(), counted));
         }
     }
-    Ok(None)
+    Ok(found)
 }
 
 impl State {

@@ -1,9 +1,13 @@
 //! A backup is what its last success reported.
 
-use std::fs;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 
 use tess_cluster::Fault;
+use tess_protocol::PROTOCOL_VERSION;
 
 use crate::repairs::flip_a_bit;
 use crate::site::{Site, options};
@@ -155,4 +159,71 @@ async fn a_nodes_data_folder_does_not_pass_for_a_backup() {
     site.add(500);
     site.suffer(&[0], Fault::Kill);
     site.expect("verify .tess/nodes/0.0/data", 1, "lacks the calls in its log");
+}
+
+/// Bug 4061. An interrupted refresh leaves its mark, and bytes past the end of a segment that the manifest names. Version 17 then
+/// removed the mark, and left the bytes.
+#[tokio::test]
+async fn a_refresh_that_succeeds_leaves_nothing_of_an_interrupted_one() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    for is_marked in [true, false] {
+        for entry in fs::read_dir(site.path("safe")).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("state-segment") {
+                File::options().append(true).open(entry.path()).unwrap().write_all(b"torn").unwrap();
+            }
+        }
+        if is_marked {
+            fs::write(site.path("safe/state-refresh-unfinished"), "").unwrap();
+        }
+        site.add(1);
+
+        site.back_up("safe");
+
+        site.json("verify safe");
+        site.restore(&[3], "safe");
+    }
+}
+
+/// An admin port that is the node's in all but the protocol version in its metrics.
+fn port_of_an_older_release(site: &Site) -> String {
+    let (address, admin) = (site.free_address(), site.admin(0));
+    let listener = TcpListener::bind(&address).unwrap();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut start = [0; "POST /metrics".len()];
+            client.read_exact(&mut start).unwrap();
+            let (mut node, mut reply) = (TcpStream::connect(&admin).unwrap(), Vec::new());
+            node.write_all(&start).unwrap();
+            let (mut from, mut to) = (client.try_clone().unwrap(), node.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            node.read_to_end(&mut reply).unwrap();
+            if start.ends_with(b"/metrics") {
+                let [ours, older] =
+                    [0, 1].map(|less| format!("tess_protocol_version {}", PROTOCOL_VERSION - less));
+                reply = String::from_utf8(reply).unwrap().replace(&ours, &older).into();
+            }
+            client.write_all(&reply).and_then(|()| client.shutdown(Shutdown::Both)).unwrap();
+        }
+    });
+    address
+}
+
+/// Bug 4063.
+#[tokio::test]
+async fn a_backup_of_a_node_that_runs_an_older_release_is_refused_before_anything_is_written() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    let files = || {
+        let paths = fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().path());
+        BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+    };
+    let (before, older) = (files(), port_of_an_older_release(&site));
+    site.add(1);
+
+    for folder in ["safe", "new"] {
+        site.expect(&format!("backup {folder} --from {older}"), 1, "Use that release's `tess`");
+    }
+
+    assert!(files() == before && !site.path("new").exists());
 }

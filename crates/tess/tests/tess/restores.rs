@@ -129,7 +129,9 @@ async fn a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole() {
     let said = without_room.arg(refresh.get_program()).args(refresh.get_args()).output().unwrap().stderr;
 
     assert!(String::from_utf8_lossy(&said).contains("File too large"));
-    site.json("verify safe");
+    // Bug 4089.
+    site.expect("verify safe", 1, "state-epoch-proof-1 is missing");
+    site.restore(&[3], "safe");
     site.back_up("safe");
     assert!(proof.exists());
     // Bug 1543.
