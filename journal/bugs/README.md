@@ -709,6 +709,12 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
 | 3660 | [a gateway sent updates after it had ended their subscription](bug-3660-updates-after-a-subscriptions-end.md) |
 | 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) (open) |
+| 4004 | [after a restore, an order that was submitted again deleted another cell](bug-4004-an-old-order-deleted-a-new-cell.md) |
+| 4006 | [a tenant's keys made `tess backup` and `tess restore` fill the disk](bug-4006-deep-keys-made-a-download-endless.md) |
+| 4032 | [one governor brought a suspended tenant to another subnet, unsuspended and with its old quotas](bug-4032-one-governor-revived-a-tenant.md) |
 | 4040 | [a checkpoint that could not start a thread crashed every node](bug-4040-a-checkpoint-without-a-spare-thread.md) |
 | 4046 | [wipes in turn raised the suspicion of a restore for good](bug-4046-wipes-in-turn-raised-a-suspicion.md) |
+| 4044 | [a node with a store of version 15 or 16 fetched a snapshot for ever](bug-4044-an-old-store-fetched-for-ever.md) |
+| 4061 | [after one interrupted refresh, each later one reported success, and the backup was refused](bug-4061-an-interrupted-refresh-spoilt-later-ones.md) |
+| 4063 | [a newer `tess` replaced a backup by one that its network could not restore](bug-4063-a-newer-tess-replaced-a-usable-backup.md) |
 | 4090 | [a test let go of a port, and bound it later](bug-4090-a-port-was-let-go.md) |

@@ -3,11 +3,11 @@
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use tess_client::{Client, ConnectionPool};
-use tess_protocol::catalog::Family;
+use tess_protocol::catalog::{self, Family};
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
-use tess_protocol::{SubnetId, TenantId, Time, decode, keys};
+use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, keys};
 use tess_session::Session;
 
 /// The rows of a range, and the block time at which the last of them was read.
@@ -79,4 +79,10 @@ pub async fn check_no_members(session: &Session, tenant: TenantId, name: &str) -
         );
     }
     Ok(())
+}
+
+/// Rule `orders.same-cell`.
+pub async fn creation_time(session: &Session, cell: CellId) -> Result<Option<Time>> {
+    let row = KeyRange::only(catalog::creation_time(cell));
+    Ok(rows(&session.pool, &session.client, cell.subnet, row).await?.0.pop())
 }

@@ -55,16 +55,17 @@ pub fn order(order: &Order) -> String {
     )
 }
 
+fn moment(time: &Time) -> String {
+    let mut text = String::new();
+    let time = humantime::format_rfc3339_micros(UNIX_EPOCH + time.since(Time::default()));
+    write!(text, "{time}").map_or("after the year 9999".into(), |()| text)
+}
+
 fn date(OrderDate { seen, elsewhere, .. }: &OrderDate) -> String {
-    let text = |time: &Time| {
-        let mut text = String::new();
-        let time = humantime::format_rfc3339_micros(UNIX_EPOCH + time.since(Time::default()));
-        write!(text, "{time}").map_or("after the year 9999".into(), |()| text)
-    };
-    let seen = seen.iter().map(|(subnet, time)| format!("{} on subnet {subnet}", text(time)));
+    let seen = seen.iter().map(|(subnet, time)| format!("{} on subnet {subnet}", moment(time)));
     format!(
         "\n\nIt undoes no veto, handover or change by the delegate that is later than:{}",
-        list(seen.chain([format!("{} on any other", text(elsewhere))]))
+        list(seen.chain([format!("{} on any other", moment(elsewhere))]))
     )
 }
 
@@ -204,6 +205,13 @@ fn task(task: &Task) -> String {
             )
         ),
         Task::Delete(number) => format!("Delete cell number {number} and all that it holds, for good."),
+        Task::DeleteCreatedAt(created_at, number) => if_created_at(*created_at, &Task::Delete(*number)),
+        Task::UpgradeCreatedAt(created_at, from, upgrade, kept) if *kept == Default::default() => {
+            if_created_at(*created_at, &Task::UpgradeFrom(*from, upgrade.clone()))
+        }
+        Task::UpgradeCreatedAt(created_at, from, upgrade, kept) => {
+            if_created_at(*created_at, &Task::UpgradeWithKept(*from, upgrade.clone(), kept.clone()))
+        }
         Task::DeleteModule(module) => format!("Delete module {module}, if nothing uses it."),
         Task::SetFamily(SetFamily { name, family: None }) => {
             format!("Delete family {name:?}, where it has no members.")
@@ -222,6 +230,10 @@ fn task(task: &Task) -> String {
              {guest_nonce_bytes} bytes of nonces."
         ),
     }
+}
+
+fn if_created_at(time: Time, change: &Task) -> String {
+    format!("{} That holds only for the cell that was created at {}.", task(change), moment(&time))
 }
 
 fn terms(name: &str, quotas: &Quotas) -> String {

@@ -27,6 +27,7 @@ const RETIRED_NUMBERS: u8 = 0x14;
 const NEXT_MEMBER_NUMBER: u8 = 0x15;
 const DELETIONS: u8 = 0x16;
 const DELETED_NAMES: u8 = 0x17;
+const CREATION_TIMES: u8 = 0x18;
 
 /// The bit of a name's tag which says that [`CellEntry::nth`] follows the name.
 const HAS_NTH: u8 = 0x80;
@@ -113,6 +114,11 @@ pub fn number_in(key: &[u8]) -> u32 {
 /// Present if the cell has been deleted, unless its number is below [`next_member_number`]'s. The value is empty.
 pub fn retired_number(cell: CellId) -> Vec<u8> {
     of_cell(RETIRED_NUMBERS, cell)
+}
+
+/// Rule `orders.same-cell`. The block time at which the cell was created. It is absent if an order, or a version before 18, did that.
+pub fn creation_time(cell: CellId) -> Vec<u8> {
+    of_cell(CREATION_TIMES, cell)
 }
 
 /// The [`CellEntry::nth`] of the last cell of that name that has been deleted, unless that was 0 and the cell no member.

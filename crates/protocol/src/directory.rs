@@ -141,6 +141,37 @@ pub enum Task {
     SetQuotas(SetQuotas),
     /// `upgrade_from`, with kept modules.
     UpgradeWithKept(Hash, Upgrade, Kept),
+    /// Rule `orders.same-cell`. These two are for a cell that has a [`crate::catalog::creation_time`].
+    DeleteCreatedAt(Time, u32),
+    UpgradeCreatedAt(Time, Hash, Upgrade, Kept),
+}
+
+impl Task {
+    /// The task that deletes the cell with this number and this [`crate::catalog::creation_time`].
+    pub fn delete(number: u32, created_at: Option<Time>) -> Self {
+        created_at.map_or(Self::Delete(number), |time| Self::DeleteCreatedAt(time, number))
+    }
+
+    /// The task that upgrades such a cell, if it runs module `from`.
+    pub fn upgrade(from: Hash, upgrade: Upgrade, kept: Kept, created_at: Option<Time>) -> Self {
+        match created_at {
+            Some(time) => Self::UpgradeCreatedAt(time, from, upgrade, kept),
+            None if kept.modules.is_empty() => Self::UpgradeFrom(from, upgrade),
+            None => Self::UpgradeWithKept(from, upgrade, kept),
+        }
+    }
+
+    /// The number of the existing cell that it changes, and the creation time that this cell must have.
+    pub fn expected_cell(&self) -> Option<(u32, Option<Time>)> {
+        match *self {
+            Self::Delete(number)
+            | Self::UpgradeFrom(_, Upgrade { number, .. })
+            | Self::UpgradeWithKept(_, Upgrade { number, .. }, _) => Some((number, None)),
+            Self::DeleteCreatedAt(time, number)
+            | Self::UpgradeCreatedAt(time, _, Upgrade { number, .. }, _) => Some((number, Some(time))),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

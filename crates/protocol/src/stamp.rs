@@ -48,6 +48,8 @@ pub enum Setting {
     Recovery,
     /// Stamped with an [`crate::introduction::Arrival`].
     Arrival,
+    /// Stamped when the delegate gives the number to a new tenant.
+    Admission,
 }
 
 /// Where and when a setting was last changed without an order.
@@ -130,7 +132,9 @@ impl Task {
             | Self::Create(_)
             | Self::UpgradeFrom(..)
             | Self::UpgradeWithKept(..)
+            | Self::UpgradeCreatedAt(..)
             | Self::Delete(_)
+            | Self::DeleteCreatedAt(..)
             | Self::DeleteModule(_) => Vec::new(),
         }
     }

@@ -16,7 +16,7 @@ use crate::runner::{Runner, Task};
 use crate::sandbox::{Ending, Entry, gas};
 use crate::typing::Claim;
 
-/// What a cell's own row and its entry in the catalog count for in its tenant's storage.
+/// What a cell's own row, its entry in the catalog and its creation time count for in its tenant's storage.
 pub(super) const CELL_ROW_BYTES: u64 = 128;
 
 impl Runner<'_> {
@@ -181,6 +181,8 @@ pub(super) fn require_room(
 pub(super) fn add_to_catalog(ctx: &mut BlockContext, cell: CellId, entry: &CellEntry) {
     ctx.usage_mut(cell.tenant).cells += 1;
     ctx.state.write(&CellEntry::key(cell), entry);
+    let now = ctx.time();
+    ctx.state.write(&catalog::creation_time(cell), &now);
     count_module_users(&mut ctx.state, cell.tenant, &entry.module, 1);
     if let Some(key) = entry.name.key(cell.tenant) {
         ctx.state.write(&key, &cell.number);

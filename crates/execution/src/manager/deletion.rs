@@ -62,6 +62,7 @@ impl Runner<'_> {
         ctx.charge(cell.tenant, DELETION_GAS);
         ctx.begin_drain(handle);
         ctx.state.delete(&CellEntry::key(cell));
+        ctx.state.delete(&catalog::creation_time(cell));
         let name_key = name.key(cell.tenant);
         if let Some(key) = &name_key {
             super::cells::pay_for_name(ctx, cell.tenant, key);

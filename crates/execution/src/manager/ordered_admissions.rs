@@ -1,6 +1,10 @@
 //! **`tenant.ordered`.** An order ends in its own block, and so only permits an admission. Any governor then completes it, which
 //! goes the way of a call of `admit`. The orders that found no tenant meanwhile are carried out as it arrives.
 //! So no order waits for another subnet.
+//!
+//! That governor acts alone, and picks the moment, so completing must undo nothing. Those orders lift no suspension that the
+//! tenant comes with, and yield to every later change that it brings, even a retired delegate's. An added subnet completes no
+//! order from before it was added.
 
 use tess_protocol::directory::{Action, Order, Ownership, SignedOrder, Task};
 use tess_protocol::introduction::ADMISSION_WAITS;
@@ -10,6 +14,7 @@ use tess_routing::Answer;
 use tess_routing::layout::Rows;
 
 use super::invalid;
+use super::stamps::Delegates;
 use crate::runner::Runner;
 
 impl Runner<'_> {
@@ -21,15 +26,28 @@ impl Runner<'_> {
             _ => None,
         };
         let admit = order.and_then(|it| it.tasks_on(here).iter().find_map(admits));
-        admit.ok_or_else(|| {
+        admit.filter(|_| !self.is_before_addition(number)).ok_or_else(|| {
             invalid(format!("this subnet has taken no order {number} that admits tenant {id} to it"))
         })
+    }
+
+    /// Whether this subnet was added after that order, of which it then has only a copy. It has every order since its addition,
+    /// so a missing one is from before too.
+    fn is_before_addition(&mut self, number: u64) -> bool {
+        let here = self.ctx().router().here();
+        let adds_us = |order: Order| matches!(order.action, Action::AddSubnet(it) if it.subnet == here);
+        usize::from(here.0) >= self.network.founding_subnets()
+            && (number..=self.orders_taken()).any(|later| self.taken_order(later).is_none_or(adds_us))
     }
 
     /// To be called as the tenant arrives. Returns why order `first` was not carried out in full. A tenant that another subnet has
     /// had shows what became of its recoveries there.
     pub(super) fn catch_up_on_orders(&mut self, first: u64, id: TenantId, is_new: bool) -> Option<String> {
         let (here, mut failure) = (self.ctx().router().here(), None);
+        let lifts_own_suspension = {
+            let came_suspended = self.ctx().account(id).controls.is_suspended;
+            move |task: &Task| came_suspended && *task == Task::Resume(id)
+        };
         for number in first..=self.orders_taken() {
             let Some(order) = self.taken_order(number) else { continue };
             let date = order.date.clone().unwrap_or_default();
@@ -42,8 +60,9 @@ impl Runner<'_> {
                     let tasks = order.tasks_on(here).iter().filter(|it| it.subject() == Some(id));
                     self.perform_ordered(
                         TenantId::OPERATOR,
-                        tasks.cloned().collect(),
+                        tasks.filter(|it| !lifts_own_suspension(it)).cloned().collect(),
                         &date,
+                        Delegates::PresentAndRetired,
                         Self::govern_tenant,
                     )
                 }

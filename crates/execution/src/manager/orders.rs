@@ -5,10 +5,16 @@
 //!
 //! **`orders.chain`.** Each order has a number, and names the hash of the one before. Every subnet checks it
 //! by itself, and takes only the next one.
+//!
+//! **`orders.same-cell`.** A restore frees the numbers of the cells that it loses, and the lost orders must be
+//! submitted again. So a task that deletes or upgrades a cell also names the block time at which that was
+//! created, and fails on any other. A cell that an order created has no such time, since the same order
+//! creates it again.
 
 use std::collections::BTreeMap;
 
 use tess_crypto::PublicKey;
+use tess_protocol::catalog::{self, CellEntry};
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
 use tess_protocol::introduction::Arrival;
 use tess_protocol::manager::{Kept, Tenant};
@@ -18,6 +24,7 @@ use tess_routing::layout::Rows;
 use tess_state::State;
 
 use super::invalid;
+use super::stamps::Delegates;
 use super::upgrade::Mode;
 use crate::runner::Runner;
 
@@ -87,14 +94,18 @@ impl Runner<'_> {
                 Ok(())
             }
             Action::Manage { tasks, .. } => {
-                self.perform_ordered(tenant, tasks, date, |runner, task| runner.perform(call, task))
+                self.perform_ordered(tenant, tasks, date, Delegates::Present, |runner, task| {
+                    runner.perform(call, task)
+                })
             }
             Action::Recover { tenant, .. } | Action::CancelRecovery { tenant }
                 if self.later_arrival(tenant, date).is_some() =>
             {
                 Err(Arrival::refusal(tenant))
             }
-            Action::Recover { tenant, owner } => self.begin_recovery(tenant, owner, hash, date),
+            Action::Recover { tenant, owner } => self
+                .check_same_tenant(tenant, date)
+                .and_then(|()| self.begin_recovery(tenant, owner, hash, date)),
             Action::CancelRecovery { tenant } => self.cancel_recovery(tenant),
             Action::AddSubnet(founding) => {
                 self.add_subnet(&founding, ownership.clone()).map_err(|why| why.to_string())
@@ -109,11 +120,14 @@ impl Runner<'_> {
     }
 
     pub(super) fn perform(&mut self, call: &SignedCall, task: Task) -> Result<Answer, Failure> {
+        self.check_same_cell(call.cell(), &task)?;
         match task {
             // Rule `import.closed`.
             Task::UpgradeFrom(..)
             | Task::UpgradeWithKept(..)
+            | Task::UpgradeCreatedAt(..)
             | Task::Delete(_)
+            | Task::DeleteCreatedAt(..)
             | Task::SetFamily(_)
             | Task::SetPassPolicy(_)
                 if self.ctx().account(call.cell().tenant).is_importing =>
@@ -128,7 +142,13 @@ impl Runner<'_> {
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::SetWidth(width) => self.set_width(width),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm, None),
-            Task::Create(create) => self.create(call, create),
+            Task::Create(create) => {
+                let cell = CellId { number: create.number, ..call.cell() };
+                let answer = self.create(call, create)?;
+                // Rule `orders.same-cell`.
+                self.ctx().state.delete(&catalog::creation_time(cell));
+                Ok(answer)
+            }
             Task::UpgradeFrom(from, upgrade) => self.upgrade(
                 call,
                 Some((from, Kept::default())),
@@ -136,14 +156,30 @@ impl Runner<'_> {
                 Mode::Apply,
                 &mut Default::default(),
             ),
-            Task::UpgradeWithKept(from, upgrade, kept) => {
+            Task::UpgradeWithKept(from, upgrade, kept) | Task::UpgradeCreatedAt(_, from, upgrade, kept) => {
                 self.upgrade(call, Some((from, kept)), upgrade, Mode::Apply, &mut Default::default())
             }
-            Task::Delete(number) => self.delete(CellId { number, ..call.cell() }),
+            Task::Delete(number) | Task::DeleteCreatedAt(_, number) => {
+                self.delete(CellId { number, ..call.cell() })
+            }
             Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),
             Task::SetFamily(set) => self.set_family(call.cell(), set),
             Task::SetPassPolicy(policy) => self.set_pass_policy(call.cell().tenant, policy),
         }
+    }
+
+    /// Rule `orders.same-cell`. A task for a cell that does not exist fails by itself.
+    fn check_same_cell(&mut self, manager: CellId, task: &Task) -> Result<(), Failure> {
+        let Some((number, created_at)) = task.expected_cell() else { return Ok(()) };
+        let (cell, state) = (CellId { number, ..manager }, &mut self.ctx().state);
+        if state.get(&CellEntry::key(cell)).is_none()
+            || state.read(&catalog::creation_time(cell)) == created_at
+        {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "cell {cell} is not the one that the order was proposed for, and is left as it is. A restore may have freed its number"
+        )))
     }
 
     /// Rule `passes.retired`. To be called before the tenant goes to the keys in `next`. The first of them issues passes in place of

@@ -8,6 +8,9 @@
 //! **`orders.restrict`.** An order always prevails over the lifting of a suspension, or of a demand for
 //! passes. And it overrules a delegate's suspension, a pass policy or a veto only if its date has the time of
 //! the subnet that stamped that.
+//!
+//! **`orders.same-tenant`.** A restore frees the numbers of the tenants that it loses. So an order does nothing
+//! to a tenant that the delegate admitted after the order's date, by the clock of the subnet that admitted it.
 
 use tess_protocol::directory::Task;
 use tess_protocol::introduction::{ADMISSION_WAITS, Arrival};
@@ -19,6 +22,15 @@ use tess_routing::layout::Rows;
 
 use super::orders::in_words;
 use crate::runner::Runner;
+
+/// Whose stamps stand against an order.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Delegates {
+    /// A retired delegate could otherwise void later orders on a subnet that has missed its retirement.
+    Present,
+    /// Rule `tenant.ordered`.
+    PresentAndRetired,
+}
 
 impl Runner<'_> {
     /// Does what the delegate asks.
@@ -46,6 +58,7 @@ impl Runner<'_> {
         group: TenantId,
         tasks: Vec<Task>,
         date: &OrderDate,
+        delegates: Delegates,
         perform: impl Fn(&mut Self, Task) -> Result<Answer, Failure>,
     ) -> Result<(), String> {
         let (mut outcome, mut awaited) = (Ok(()), Vec::new());
@@ -57,11 +70,14 @@ impl Runner<'_> {
             if awaited.contains(&id) {
                 continue;
             }
+            if task.subject().is_some() {
+                self.check_same_tenant(id, date)?;
+            }
             if task == Task::Resume(id) && self.later_arrival(id, date).is_some_and(|it| it.is_suspended) {
                 return Err(Arrival::refusal(id));
             }
             self.forget_lifted_restrictions(id);
-            later.retain(|setting| self.is_changed_since(date, id, setting));
+            later.retain(|setting| self.is_changed_by(delegates, date, id, setting));
             if !later.is_empty() {
                 outcome = Err(SUPERSEDED.into());
                 match &mut task {
@@ -108,13 +124,36 @@ impl Runner<'_> {
         ctx.charge_row(by.unwrap_or(id), bytes);
     }
 
-    /// A retired delegate's stamps do not count. It could otherwise void later orders on a subnet that has missed its retirement.
+    /// Rule `orders.same-tenant`.
+    pub(super) fn check_same_tenant(&mut self, id: TenantId, date: &OrderDate) -> Result<(), String> {
+        let stamps: Stamps = self.ctx().state.read(&Stamps::key(id)).unwrap_or_default();
+        match stamps.get(&Setting::Admission) {
+            Some(stamp) if date.seen.get(&stamp.subnet).is_some_and(|seen| *seen < stamp.time) => {
+                Err(format!(
+                    "tenant {id} was admitted after the order was proposed, and is left as it is. A restore may have freed its number"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn is_changed_since(&mut self, date: &OrderDate, id: TenantId, setting: &Setting) -> bool {
+        self.is_changed_by(Delegates::Present, date, id, setting)
+    }
+
+    fn is_changed_by(
+        &mut self,
+        delegates: Delegates,
+        date: &OrderDate,
+        id: TenantId,
+        setting: &Setting,
+    ) -> bool {
         let ctx = self.ctx();
         let stamps: Stamps = ctx.state.read(&Stamps::key(id)).unwrap_or_default();
         stamps.get(setting).is_some_and(|stamp| {
             date.is_before(setting, stamp)
-                && stamp.delegate.is_none_or(|(group, key)| ctx.account(group).terms.owner == key)
+                && (delegates == Delegates::PresentAndRetired
+                    || stamp.delegate.is_none_or(|(group, key)| ctx.account(group).terms.owner == key))
         })
     }
 }

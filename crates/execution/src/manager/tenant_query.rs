@@ -18,7 +18,7 @@ use tess_protocol::introduction::{
 };
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::manager::Admit;
-use tess_protocol::stamp::SUPERSEDED;
+use tess_protocol::stamp::{SUPERSEDED, Setting};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack};
@@ -155,7 +155,10 @@ impl Runner<'_> {
     }
 
     fn welcome(&mut self, id: TenantId, order: Option<u64>, is_new: bool) -> Answer {
-        let Some(order) = order else { return Answer::Replied(Vec::new()) };
+        let Some(order) = order else {
+            self.stamp(id, Vec::from_iter(is_new.then_some(Setting::Admission)), None);
+            return Answer::Replied(Vec::new());
+        };
         let failure = self.catch_up_on_orders(order, id, is_new);
         self.end_ordered_admission(order, failure)
     }

@@ -377,6 +377,54 @@ fn one_governor_completes_only_what_was_ordered_and_only_once() {
     assert_eq!((net.record(0, RIVAL), net.record(0, SHOP).unwrap().terms.name), (None, "b".into()));
 }
 
+/// Bug 4032. Order 1 admits the shop, but is completed only on subnet 0. The shop is then suspended and resumed by orders, and
+/// the delegate cuts its quota and suspends it before it is retired.
+fn shop_that_a_retired_delegate_has_restricted(added: usize) -> Net {
+    let (mut net, first) = (Net::without_tenants(2, added, 1), manager(0, GOVERNORS));
+    net.round();
+    let suspension = Suspend { id: SHOP, grace_gas: 0 };
+    for task in [Task::Admit(admit(SHOP, ALICE)), Task::Suspend(suspension), Task::Resume(SHOP)] {
+        let order = net.enact_on(0, everywhere(task));
+        assert!(added == 1 || net.grants(OWNER, manager(1, GOVERNORS), ORDER, &order));
+    }
+    net.round();
+    let mut cut = admit(SHOP, ALICE);
+    cut.tenant.quotas.cells = 5;
+    assert!(net.grants(OWNER, first, ADMIT, &cut) && net.grants(OWNER, first, SUSPEND, &suspension));
+    net.enact(GOVERNORS, hand_over(2, &[ALICE, BOB], None), &[ALICE, BOB]);
+    net
+}
+
+/// Bug 4032.
+#[test]
+fn one_governor_who_completes_an_old_admission_lifts_no_suspension_and_no_cut() {
+    let mut net = shop_that_a_retired_delegate_has_restricted(0);
+
+    assert!(net.grants(BOB, manager(1, GOVERNORS), COMPLETE_ADMISSION, &(1_u64, SHOP)));
+
+    let shop = net.record(1, SHOP).unwrap();
+    assert_eq!((shop.controls.is_suspended, shop.terms.quotas.cells), (true, 5));
+}
+
+/// Bug 4032. That governor chooses which of the earlier orders the subnet has copies of.
+#[test]
+fn an_added_subnet_completes_no_admission_from_before_its_time() {
+    let (mut net, second) = (shop_that_a_retired_delegate_has_restricted(1), manager(1, GOVERNORS));
+    net.enact(GOVERNORS, net.addition(1), &[]);
+    let join = net.genesis(1, 0);
+    assert!(net.as_anyone(1, JOIN, &join));
+
+    for number in 1..=5 {
+        let copy = net.prove(0, [SignedOrder::key(number)]);
+        assert!(net.grants(BOB, second, INTRODUCE, &(GOVERNORS, copy)));
+        net.grants(BOB, second, COMPLETE_ADMISSION, &(1_u64, SHOP));
+        assert_eq!(net.record(1, SHOP), None);
+    }
+
+    net.enact(GOVERNORS, everywhere(Task::Admit(admit(SHOP, ALICE))), &[]);
+    assert!(net.record(1, SHOP).unwrap().controls.is_suspended);
+}
+
 /// Tenant `SHOP` is Alice's, on subnet 0 alone.
 pub(crate) fn shop_on_the_first_subnet() -> Net {
     let mut net = Net::without_tenants(2, 0, 1);

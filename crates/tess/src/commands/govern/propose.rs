@@ -211,7 +211,10 @@ impl Proposal {
             }
             Self::Delete(args) => {
                 let (cell, _) = delete::confirmed_cell(session, &args).await?;
-                manage(Some(cell.subnet.0), [Task::Delete(cell.number)])
+                manage(
+                    Some(cell.subnet.0),
+                    [Task::delete(cell.number, directory::creation_time(session, cell).await?)],
+                )
             }
             Self::Passes(policy) => manage(None, [Task::SetPassPolicy(policy.resolve(globals)?)]),
         })
@@ -287,10 +290,12 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             let (missing, upgrade) =
                 (tasks.len(), Upgrade { number, module: release.module, args: path.args });
             tasks.extend(deploy_task(session, [subnet], release.wasm.clone()).await?);
-            tasks.push(match path.kept.modules.is_empty() {
-                true => Task::UpgradeFrom(from, upgrade),
-                false => Task::UpgradeWithKept(from, upgrade, path.kept),
-            });
+            tasks.push(Task::upgrade(
+                from,
+                upgrade,
+                path.kept,
+                directory::creation_time(session, cell).await?,
+            ));
             let fits = |tasks: &[Task]| encode(&tasks).len() + ORDER_HEADING_BYTES_MAX <= ORDER_BYTES_MAX;
             if missing > 0 && !fits(&tasks) {
                 tasks.truncate((1..=missing).rfind(|count| fits(&tasks[..*count])).unwrap_or(1));
