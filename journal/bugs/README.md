@@ -718,3 +718,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4061 | [after one interrupted refresh, each later one reported success, and the backup was refused](bug-4061-an-interrupted-refresh-spoilt-later-ones.md) |
 | 4063 | [a newer `tess` replaced a backup by one that its network could not restore](bug-4063-a-newer-tess-replaced-a-usable-backup.md) |
 | 4090 | [a test let go of a port, and bound it later](bug-4090-a-port-was-let-go.md) |
+| 4003 | [data folders that went back by copy gave a name a second cell, which hid the first](bug-4003-a-copied-folder-gave-a-name-two-cells.md) |
+| 4019 | [a restore gave a name two cells, if its family had been deleted and set up elsewhere](bug-4019-a-family-that-was-set-up-anew.md) |
+| 4020 | [a backup of version 16 brought back a member whose name had gone to another subnet](bug-4020-a-member-that-version-16-deleted.md) |
+| 4021 | [a restored subnet could not take back an added one, except from a folder that knew it](bug-4021-a-restored-subnet-could-not-take-back-an-added-one.md) |
+| 4022 | [`tess realign` had a message run twice, once the peer had forgotten its run](bug-4022-realign-guessed-after-many-pauses.md) |
+| 4033 | [with two restored subnets, `tess realign` believed whichever peer answered first](bug-4033-realign-believed-the-quicker-peer.md) |

@@ -14,4 +14,6 @@
 
 **Why the rest stays.** A subnet 0 that was restored from before the admission has the very state in which it first took that order, and must have taken it. Only an expiry could tell the two apart, and a subnet that was down must be able to take any old order. `an_old_admission_gives_a_restored_registrar_no_retired_key` is expected to fail.
 
+**Since version 18 the rest is fixed.** A restored subnet completes no admission until [it has been compared](../comparing-a-restored-subnet.md), and subnet 0 then takes a census before it gives out a number. The test that was expected to fail played a twin that was never told of its restore. `a_restored_registrar_gives_a_tenants_number_to_no_retired_key_and_no_stranger` replaces it.
+
 **Since version 17,** [an order alone admits nobody](../orders-that-only-permit.md#what-stays). One governor can still complete it.

@@ -25,3 +25,5 @@ It covers a lost list and a lost family, and a family that must not be named. A 
 - The first option, in the next version of the protocol.
 - Copies carry no date. If a `tess family` was interrupted, peers with equally many lists can differ, and the first to answer is believed. So the owner should read the creators before running the command.
 - A family that was deleted after the backup comes back on the restored subnet, and is not named.
+
+**Since version 18** the last two are fixed, and a removed creator no longer acts. Exiting with 0 was wrong: a tester had that creator make a member straight afterwards. [The comparison](../comparing-a-restored-subnet.md) closes the one family, which holds up no other tenant, and exits with 3. Its seeded story covers creators and deleted families.

@@ -1,22 +1,16 @@
-//! Reads of a tenant's [catalog](tess_protocol::catalog): its cells, modules and families, and the cell that has a name.
+//! Reads of a tenant's [catalog](tess_protocol::catalog): its cells, modules and families.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tess_crypto::Hash;
-use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry};
+use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry, NameDigest};
 use tess_protocol::import::{Import, Lineage};
-use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, SubnetId, TenantId, decode};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{CellId, TenantId, decode};
 
-use crate::{Client, ConnectionPool, Error, Manager};
-
-/// One subnet's copies of all families, by tenant and name.
-pub type AllFamilies = BTreeMap<(TenantId, String), Family>;
+use crate::{Error, Manager};
 
 /// A list of several pages may be of several heights. It has all that was there throughout, and nothing that never was.
 impl Manager {
@@ -41,11 +35,13 @@ impl Manager {
         Ok(rows.into_iter().map(|(name, family)| (String::from_utf8_lossy(&name).into(), family)).collect())
     }
 
-    pub async fn families_of_tenants(&self) -> Result<AllFamilies, Error> {
-        let mut families = AllFamilies::new();
+    pub(crate) async fn families_of_tenants(
+        &self,
+    ) -> Result<BTreeMap<TenantId, BTreeMap<String, Family>>, Error> {
+        let mut families = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (key, row) in self.entries(KeyRange::under(Family::all())).await? {
             if let Some((tenant, name)) = Family::parse_key(&key) {
-                families.insert((tenant, name.into()), decode(&row)?);
+                families.entry(tenant).or_default().insert(name.into(), decode(&row)?);
             }
         }
         Ok(families)
@@ -69,6 +65,21 @@ impl Manager {
     pub async fn member(&self, family: &str, name: &str) -> Result<Option<CellId>, Error> {
         let key = Member { family: family.into(), name: name.into() }.key(self.cell(0).tenant);
         Ok(self.row(key).await?.map(|number| self.cell(number)))
+    }
+
+    /// The family's members on this subnet, by name.
+    pub async fn members(&self, family: &str) -> Result<BTreeMap<String, CellId>, Error> {
+        let rows = self.rows(Member::prefix(self.cell(0).tenant, family)).await?;
+        Ok(rows
+            .into_iter()
+            .map(|(name, number)| (String::from_utf8_lossy(&name).into(), self.cell(number)))
+            .collect())
+    }
+
+    /// Rule `delete.names`. The names whose cells have been deleted on this subnet.
+    pub async fn deleted_names(&self) -> Result<BTreeSet<NameDigest>, Error> {
+        let rows = self.rows::<u32>(catalog::deleted_names(self.cell(0).tenant)).await?;
+        rows.into_iter().map(|(name, _)| Ok(decode(&name)?)).collect()
     }
 
     pub async fn has_members(&self, family: &str) -> Result<bool, Error> {
@@ -114,99 +125,5 @@ impl Manager {
             unread = page.rest;
         }
         Ok(entries)
-    }
-}
-
-impl ConnectionPool {
-    /// The member of the family that has this name, with proof. `None` if it has none, or the tenant has no such family.
-    /// A silent subnet that might have it is an error, and so is a proof that stays stale.
-    ///
-    /// Like any read, it is of a height that is at least the newest that the client has seen of the name's subnet. To find a cell
-    /// that was created a moment ago, first let the client [see](Client::see) the height that its creator was told.
-    pub async fn named(
-        &self,
-        client: &Client,
-        tenant: TenantId,
-        family: &str,
-        name: &str,
-    ) -> Result<Option<CellId>, Error> {
-        let member = &Member { family: family.into(), name: name.into() };
-        let ask = |subnet| self.look_up(client, subnet, tenant, member);
-        let (mut search, mut failures) = (Search::default(), BTreeMap::new());
-        // Only the name's homes need be up, and only the one that has the member if there is one.
-        let ask_known = async |subnet| (subnet, ask(subnet).await);
-        let mut answers: FuturesUnordered<_> = self.network().subnet_ids().map(ask_known).collect();
-        while let Some((subnet, answer)) = answers.next().await {
-            match answer.map(|it| search.take(subnet, it)) {
-                Ok(Some(found)) => return Ok(found),
-                Ok(None) => {}
-                Err(error) => _ = failures.insert(subnet, error),
-            }
-        }
-        let is_needed = |subnet| search.0.is_empty() || search.0.values().any(|it| it.homes.contains(subnet));
-        if let Some(subnet) = failures.keys().find(|it| is_needed(*it)).copied() {
-            return Err(failures.remove(&subnet).expect("that is one of its keys"));
-        }
-        // The member may be on a subnet that this pool, or a restored subnet, has not heard of.
-        let (mut answers, mut failure) = (pin!(self.on_every_subnet(ask)), None);
-        while let Some((subnet, answer)) = answers.next().await {
-            match answer.map(|it| search.take(subnet, it)) {
-                Ok(Some(found)) => return Ok(found),
-                Ok(None) => {}
-                Err(error) => failure = Some(error),
-            }
-        }
-        failure.map_or(Ok(None), Err)
-    }
-
-    async fn look_up(
-        &self,
-        client: &Client,
-        subnet: SubnetId,
-        tenant: TenantId,
-        member: &Member,
-    ) -> Result<Lookup, Error> {
-        let ranges = [Family::key(tenant, &member.family), member.key(tenant), keys::suspected_restore()]
-            .map(KeyRange::only);
-        let reading = self.read_fresh(|pool| pool.read(Some(client), subnet, ranges.to_vec())).await?;
-        let row = |page: usize| reading.pages[page].entries.first().map(|(_, row)| row);
-        let family: Option<Family> = row(0).map(|row| decode(row)).transpose()?;
-        let cell = row(1).map(|row| decode(row)).transpose()?.map(|number| CellId { subnet, tenant, number });
-        let homes = family.iter().flat_map(|it| it.homes_of(&member.name)).collect();
-        Ok(Lookup { homes, cell, suspects_restore: row(2).is_some() })
-    }
-}
-
-/// What one subnet shows of a member's name. It has no `homes` if it does not have the family.
-struct Lookup {
-    homes: Vec<SubnetId>,
-    cell: Option<CellId>,
-    suspects_restore: bool,
-}
-
-/// What the subnets that lack a name have shown.
-#[derive(Default)]
-struct Search(BTreeMap<SubnetId, Lookup>);
-
-impl Search {
-    /// Returns the answer, once there is one.
-    fn take(&mut self, subnet: SubnetId, lookup: Lookup) -> Option<Option<CellId>> {
-        if lookup.cell.is_some() {
-            return Some(lookup.cell);
-        }
-        self.0.insert(subnet, lookup);
-        self.is_absent().then_some(None)
-    }
-
-    /// Rule `family.one-home`. Whether the path that a request would take has been followed to its end.
-    fn is_absent(&self) -> bool {
-        let first = self.0.iter().find(|(subnet, it)| it.homes.first() == Some(subnet));
-        let mut home = first.map(|(_, it)| it);
-        for list in 1.. {
-            let Some(Lookup { homes, suspects_restore, .. }) = home else { break };
-            let Some(next) = homes.get(list) else { return !homes.is_empty() && !suspects_restore };
-            home = self.0.get(next);
-        }
-        false
     }
 }

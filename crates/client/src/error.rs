@@ -51,6 +51,9 @@ pub enum Error {
     TooManyKeys(CellId),
     #[error("there is no cell {cell} at height {height}. Nothing was sent or read")]
     UnknownCell { cell: CellId, height: Height },
+    /// Rule `family.two-cells`.
+    #[error("cells {} and {} both have that name since a restore. The tenant's owner must delete one", .0[0], .0[1])]
+    TwoCells([CellId; 2]),
     #[error("this network has no subnet {0}. Nothing was sent")]
     UnknownSubnet(SubnetId),
     #[error("this network has no node {0}. Nothing was sent")]

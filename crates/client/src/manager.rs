@@ -9,18 +9,17 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesOrdered;
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::api::Rejection;
-use tess_protocol::catalog::Family;
 use tess_protocol::directory::{Ownership, Signers};
 use tess_protocol::import::{BeginImport, Instalment};
 use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE,
-    DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, Kept, LEARN_FAMILY, LIMIT_MODULES, LimitModules,
-    MEASURE_UPGRADE, Memory, ModulePart, PEER_HEIGHT, REALIGN, RESUME, Realign, SET_FAMILY,
-    SET_FAMILY_MODULE, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND, SetFamily, Suspend, TRACE, Tenant,
-    UPGRADE_FROM, UPLOAD, UpgradeFrom, UpgradeStorage, UpgradeTrial, Width,
+    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE,
+    DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory, ModulePart,
+    PEER_HEIGHT, RESUME, SET_FAMILY, SET_FAMILY_MODULE, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND,
+    SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UPLOAD, UpgradeFrom, UpgradeStorage, UpgradeTrial,
+    Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::pause::{PAUSE, Paused};
@@ -30,7 +29,7 @@ use tess_protocol::{
 use tokio::time::sleep;
 
 use crate::cell::summary_of;
-use crate::{AllFamilies, Client, ConnectionPool, Error, Page, Reading, Receipt};
+use crate::{Client, ConnectionPool, Error, Page, Receipt};
 
 /// Enough to fill the next blocks, and no more to send again if a replica fails.
 const BYTES_UNDER_WAY_MAX: usize = 4 * BLOCK_BYTES_MAX;
@@ -152,48 +151,6 @@ impl Manager {
     /// For the operator's manager alone.
     pub async fn resume(&self, id: TenantId) -> Result<Receipt, Error> {
         self.call(RESUME, &encode(&id)).await
-    }
-
-    /// For the operator's manager of a subnet that has been restored. Returns `None` if `peer` has never dealt with it.
-    pub async fn realign(&self, peer: SubnetId) -> Result<Option<Receipt>, Error> {
-        let realign = async |head| self.call(REALIGN, &encode(&Realign { peer, head })).await;
-        let reply = |receipt: Receipt| match receipt.verdict {
-            Verdict::Replied(bytes) => Ok(bytes),
-            other => Err(Error::ManagerDenied(other)),
-        };
-        // Rule `realign.proof`.
-        let (restored, question) = (self.cell.subnet, reply(realign(None).await?)?);
-        let peers = self.pool.manager(&self.client, peer, self.cell.tenant);
-        let has_dealt: bool =
-            decode(&reply(peers.call(ANSWER_REALIGN, &[encode(&restored), question].concat()).await?)?)?;
-        let row = vec![KeyRange::only(keys::realign_answer(restored))];
-        let Reading { certificate, witness, .. } = self.pool.read(Some(&self.client), peer, row).await?;
-        let receipt = realign(Some(tess_protocol::Proof { certificate, witness })).await?;
-        Ok(has_dealt.then_some(receipt))
-    }
-
-    /// For the operator's manager of a restored subnet, which learns the lists of subnets that the peer has for every family.
-    /// Returns the peer's copies.
-    pub async fn learn_families(&self, peer: SubnetId) -> Result<AllFamilies, Error> {
-        self.client.see(peer, self.pool.newest_certificate(peer).await?.header.height);
-        let families = self.pool.manager(&self.client, peer, self.cell.tenant).families_of_tenants().await?;
-        for ((tenant, name), _) in families.iter().filter(|(_, family)| !family.earlier.is_empty()) {
-            let key = Family::key(*tenant, name);
-            let row = vec![KeyRange::only(&key[..])];
-            let Reading { certificate, witness, .. } = self.pool.read(Some(&self.client), peer, row).await?;
-            self.call(LEARN_FAMILY, &encode(&(key, tess_protocol::Proof { certificate, witness }))).await?;
-        }
-        Ok(families)
-    }
-
-    /// Whether the subnet holds requests for new members, as it does from a restore until [`Manager::end_restore`].
-    pub async fn suspects_restore(&self) -> Result<bool, Error> {
-        Ok(self.get(keys::suspected_restore()).await?.is_some())
-    }
-
-    /// For the operator's manager, once it has learnt every peer's families. Returns whether a restore was suspected.
-    pub async fn end_restore(&self) -> Result<bool, Error> {
-        Ok(self.call(END_RESTORE, &[]).await?.verdict == Verdict::Replied(encode(&true)))
     }
 
     /// For the operator's manager alone.

@@ -127,7 +127,7 @@ impl<'a> Runner<'a> {
         if let Some(failure) = refusal {
             self.ctx().answer(handle, return_stack, Answer::Failed(failure));
         } else if to.is_manager() {
-            self.manage(handle, &body, return_stack);
+            self.manage(handle, body, return_stack);
         } else {
             self.handle(handle, Message { to, body, return_stack });
         }

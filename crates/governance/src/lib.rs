@@ -8,12 +8,14 @@
 
 pub mod begin;
 pub mod delegate;
+pub mod differences;
 pub mod directory;
 mod draft;
 pub mod epochs;
 pub mod file;
 mod new_subnet;
 pub mod owners;
+pub mod realign;
 pub mod recovery;
 mod sign;
 mod submit;

@@ -17,7 +17,7 @@ use super::submit::Sender;
 use super::{begin, directory, epochs, key_for};
 
 /// Adding a subnet cannot be undone, so this first makes sure that it runs, can join, and can exchange calls with all the others.
-pub(crate) async fn check(session: &Session, founding: &Resharing) -> Result<()> {
+pub(crate) async fn check(session: &Session, order: &Order, founding: &Resharing) -> Result<()> {
     let (new, listed) = (founding.subnet, session.subnets().await);
     let key = &founding.membership.certifying.key;
     if session.pool.network().subnet(new).is_some_and(|it| it.certifying.key == *key) {
@@ -52,8 +52,21 @@ pub(crate) async fn check(session: &Session, founding: &Resharing) -> Result<()>
         Ok(())
     };
     try_join_all(pool.network().subnet_ids().map(check_version)).await?;
-    ensure!(awaits, "subnet {new} has governors of its own. Its operators must hold a new ceremony");
+    ensure!(
+        awaits || has_joined_by(&pool, order, new).await?,
+        "subnet {new} has governors of its own. Its operators must hold a new ceremony"
+    );
     Ok(())
+}
+
+/// Whether the subnet's chain of orders goes on from this one. The subnets that took the order have then lost it in a restore.
+async fn has_joined_by(pool: &ConnectionPool, order: &Order, subnet: SubnetId) -> Result<bool> {
+    let client = &Client::new(joining_key());
+    let governors = pool.tenant_status(client, subnet, TenantId::OPERATOR).await?.0.record();
+    let next = KeyRange::only(SignedOrder::key(order.number + 1));
+    let (next, _) = directory::rows::<SignedOrder>(pool, client, subnet, next).await?;
+    let last = next.first().map(|it| it.order.previous).or(governors.map(|it| it.ownership.last_order));
+    Ok(last == Some(order.hash()))
 }
 
 /// The session must not trust the new subnet's key until a subnet lists it.

@@ -197,7 +197,7 @@ impl<'a> Sender<'a> {
             }
         }
         match order.action {
-            Action::AddSubnet(ref founding) => new_subnet::check(session, founding).await,
+            Action::AddSubnet(ref founding) => new_subnet::check(session, order, founding).await,
             Action::Manage { only_on: Some(subnet), .. } if tenant != TenantId::OPERATOR => {
                 let found = directory::tenant(session, subnet, tenant).await;
                 ensure!(!matches!(found, Ok(None)), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");

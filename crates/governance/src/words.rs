@@ -186,6 +186,9 @@ fn task(task: &Task) -> String {
         Task::SetWidth(Width { cores }) => {
             format!("Fill blocks as if each node ran cells on {cores} of its cores.")
         }
+        Task::GiveUpOn(peer) => format!(
+            "After a restore, open again without comparing with subnet {peer}. Keys that only it knows to be retired get their say back."
+        ),
         Task::Deploy(wasm) => format!("Store module {}, of {} bytes.", Hash::of(wasm), wasm.len()),
         Task::Create(Create { number, name, module, args }) => {
             let name = name.as_ref().map_or("no name".into(), |name| format!("the name {name:?}"));

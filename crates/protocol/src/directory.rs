@@ -122,7 +122,7 @@ pub enum Action {
     AddSubnet(Box<Resharing>),
 }
 
-/// What the manager's method of the same name does. The first four, `SetMemory`, `SetWidth` and `SetQuotas` are for governors.
+/// What the manager's method of the same name does. The first four, `SetMemory`, `SetWidth`, `SetQuotas` and `GiveUpOn` are for governors.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Task {
     Admit(Admit),
@@ -144,6 +144,8 @@ pub enum Task {
     /// Rule `orders.same-cell`. These two are for a cell that has a [`crate::catalog::creation_time`].
     DeleteCreatedAt(Time, u32),
     UpgradeCreatedAt(Time, Hash, Upgrade, Kept),
+    /// No method does this. It lets `end_restore` do without the answer of a peer that is gone.
+    GiveUpOn(SubnetId),
 }
 
 impl Task {
@@ -260,6 +262,10 @@ impl Ownership {
         Self { last_order: recovery.order, handovers, ..Self::sole(recovery.owner) }
     }
 
+    pub fn recoveries(&self) -> u32 {
+        self.handovers / RECOVERY_HANDOVERS
+    }
+
     pub fn next_order(&self, network: NetworkId, tenant: TenantId, action: Action) -> Order {
         Order { network, tenant, number: self.orders + 1, previous: self.last_order, date: None, action }
     }
@@ -320,7 +326,7 @@ impl Order {
                 Ok(keys.iter().chain(delegate).try_for_each(|key| key.refuse_small_order().map(drop))?)
             }
             Action::Manage { tasks, .. } => {
-                use Task::{Admit, LimitModules, Resume, SetMemory, SetQuotas, SetWidth, Suspend};
+                use Task::{Admit, GiveUpOn, LimitModules, Resume, SetMemory, SetQuotas, SetWidth, Suspend};
                 let governs = |task| {
                     matches!(
                         task,
@@ -331,6 +337,7 @@ impl Order {
                             | &SetMemory(_)
                             | &SetWidth(_)
                             | &SetQuotas(_)
+                            | &GiveUpOn(_)
                     )
                 };
                 require((1..=TASKS_MAX).contains(&tasks.len()), BadOrder::TaskCount)?;

@@ -32,7 +32,7 @@ pub const REALIGN: &str = "realign";
 pub const ANSWER_REALIGN: &str = "answer_realign";
 /// Takes the key of a [`Family`] and another subnet's [`crate::Proof`] of it, and adds its later lists to this subnet's copy.
 pub const LEARN_FAMILY: &str = "learn_family";
-/// Takes nothing, and says that a restored subnet has every family's lists again. Replies whether a restore was suspected.
+/// Takes nothing, and says that a restored subnet has been compared with its peers. Replies whether a restore was suspected.
 pub const END_RESTORE: &str = "end_restore";
 /// Takes a module's bytes as they are, and replies with their hash. It stays accepted while a large one is compiled.
 pub const DEPLOY: &str = "deploy";
@@ -225,6 +225,9 @@ pub struct Realign {
     pub peer: SubnetId,
     /// The peer's row under [`crate::keys::realign_answer`] of the restored subnet.
     pub head: Option<crate::Proof>,
+    /// Rule `slices.origins`. If the peer has forgotten whether it took a slice, it has if the slice was made at this height or below.
+    #[borsh(deserialize_with = "crate::or_default")]
+    pub backup_height: Option<crate::Height>,
 }
 
 /// Stops a tenant's cells from starting anything new. Suspending it again replaces its `grace_gas`.

@@ -135,6 +135,7 @@ impl Task {
             | Self::UpgradeCreatedAt(..)
             | Self::Delete(_)
             | Self::DeleteCreatedAt(..)
+            | Self::GiveUpOn(_)
             | Self::DeleteModule(_) => Vec::new(),
         }
     }

@@ -140,12 +140,15 @@ impl Session {
         while let Some(answer) = answers.next().await {
             match answer {
                 Ok(None) => {}
-                Ok(found) => return Ok(found),
+                Ok(Some(_)) => {
+                    failure = None;
+                    break;
+                }
                 Err(error) => failure = Some(error),
             }
         }
         failure.map_or(Ok(()), Err)?;
-        // Those homes may know of later ones.
+        // Those homes may know of later ones, and after a restore another subnet may have a second cell.
         Ok(self.pool.allowing_any_age().named(&self.client, self.tenant, family, name).await?)
     }
 

@@ -1,6 +1,7 @@
 // Every way in which a request can end without its answer.
 
 import type { Call } from "./call.ts";
+import type { CellId } from "./network.ts";
 import type { Outcome, Rejection } from "./wire.ts";
 
 /** Bytes that no honest source would have sent. The client never throws this for a request: it asks another. */
@@ -59,6 +60,18 @@ export class NoOutcome extends Error {
           ? "There is no such cell. If it has been deleted, the call can no longer run."
           : `${rejection ? `It is turned away for now (${rejection.kind}), but` : "It"} may yet finish. Resend it to find out.`;
     super(`the call ${known}. ${advice}`, options);
+  }
+}
+
+/** Since a restore, two cells have one member's name. */
+export class TwoCells extends Error {
+  override name = "TwoCells";
+
+  constructor(readonly cells: CellId[]) {
+    const ids = cells.map(({ subnet, tenant, number }) => `${subnet}.${tenant}.${number}`);
+    super(
+      `cells ${ids.join(" and ")} both have that name since a restore. The tenant's owner must delete one.`,
+    );
   }
 }
 

@@ -23,7 +23,7 @@ export {
   type WatchOptions,
 } from "./client.ts";
 export { traceOf, usageOf, type TraceStep, type Usage } from "./diagnosis.ts";
-export { CursorExpired, InterfaceChanged, NoOutcome, Unanswered, Undecoded } from "./errors.ts";
+export { CursorExpired, InterfaceChanged, NoOutcome, TwoCells, Unanswered, Undecoded } from "./errors.ts";
 export { generateTypes } from "./generate.ts";
 export type { Trouble } from "./hedging.ts";
 export {

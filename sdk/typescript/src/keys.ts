@@ -1,6 +1,6 @@
 // Where things are in a subnet's state.
 
-import { bigEndian, join } from "./bytes.ts";
+import { bigEndian, join, littleEndian } from "./bytes.ts";
 import type { CellId } from "./network.ts";
 import type { KeyRange } from "./witness.ts";
 
@@ -19,6 +19,8 @@ export const keys = {
   name: (tenant: number, name: string) => join([1, 2], bigEndian(tenant, 2), name),
   family: (tenant: number, family: string) => join([1, 0x12], bigEndian(tenant, 2), family),
   suspectedRestore: () => join([0, 18]),
+  closedFamily: (tenant: number, family: string) =>
+    join([6, 20, 2], littleEndian(tenant, 2), littleEndian(join(family).length, 4), family),
   member: (tenant: number, family: string, name: string) =>
     join([1, 0x13], bigEndian(tenant, 2), family, "/", name),
   retired: (cell: CellId) => join([1, 0x14], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4)),

@@ -8,6 +8,7 @@ import { firstFound, hasSubnet, readRows } from "./added-subnets.ts";
 import { Reader } from "./borsh.ts";
 import { join } from "./bytes.ts";
 import type { Client, WaitOptions } from "./client.ts";
+import { TwoCells } from "./errors.ts";
 import { keys } from "./keys.ts";
 import type { CellId } from "./network.ts";
 
@@ -15,13 +16,18 @@ import type { CellId } from "./network.ts";
 const HAS_EARLIER = 2 ** 31;
 const MODULE_HASH_BYTES = 32;
 const CELL_ID_BYTES = 8;
+/** The row of a family that is closed because a name may lead to two cells. */
+const CLOSED_FOR_NAMES = 1;
+/** Rule `family.two-cells`. How long a silent subnet holds up an answer. */
+const SILENCE_MAX_MS = 1000;
 
 /** What a subnet that has the family shows of a name. */
 interface Answer {
   /** The name's home by each of the family's lists, oldest first. */
   homes: number[];
   cell?: CellId;
-  suspectsRestore: boolean;
+  mayLackLists: boolean;
+  mayHaveTwoCells: boolean;
 }
 
 type Ask = (subnet: number) => Promise<Answer | undefined>;
@@ -46,7 +52,7 @@ async function follow(first: number, ask: Ask): Promise<{ cell?: CellId } | unde
     const answer = await ask(home);
     if (answer?.cell) return answer;
     if (answer?.homes[0] !== first) return undefined;
-    if (list + 1 >= answer.homes.length) return answer.suspectsRestore ? undefined : answer;
+    if (list + 1 >= answer.homes.length) return answer.mayLackLists ? undefined : answer;
   }
 }
 
@@ -62,19 +68,41 @@ export class Names {
     name: string,
     options: WaitOptions,
   ): Promise<CellId | undefined> {
-    const answers = new Map<number, Promise<Answer | undefined>>();
+    const [answers, heard] = [new Map<number, Promise<Answer | undefined>>(), new Array<Answer>()];
+    const askAnew: Ask = async (subnet) => {
+      const answer = await this.#ask(subnet, tenant, family, name, options);
+      if (answer) heard.push(answer);
+      return answer;
+    };
     const ask: Ask = (subnet) => {
-      const answer = answers.get(subnet) ?? this.#ask(subnet, tenant, family, name, options);
+      const answer = answers.get(subnet) ?? askAnew(subnet);
       answers.set(subnet, answer);
       return answer;
     };
+    await this.#search(`${tenant}/${family}`, name, ask, options);
+    await new Promise((resolve) => {
+      const timer = setTimeout(resolve, SILENCE_MAX_MS);
+      void Promise.allSettled(answers.values()).then(() => resolve(clearTimeout(timer)));
+    });
+    if (heard.some((it) => it.mayHaveTwoCells)) await Promise.all(await this.#askAll(ask, options));
+    const cells = heard.flatMap((it) => it.cell ?? []);
+    if (cells.length > 1) throw new TwoCells(cells);
+    return cells[0];
+  }
+
+  async #askAll<T>(ask: (subnet: number) => Promise<T>, options: WaitOptions): Promise<Promise<T>[]> {
+    await hasSubnet(this.client, Infinity, options);
+    return this.client.network.subnets.map((_, subnet) => ask(subnet));
+  }
+
+  /** Asks until a subnet has shown the member, or it is certain that none has it. */
+  async #search(family: string, name: string, ask: Ask, options: WaitOptions): Promise<void> {
     const memberAt = async (subnet: number) => (await ask(subnet))?.cell;
-    // A name has one cell, so whichever home shows it decides, and the others may be down.
+    // Once a home has shown the member, the others may be down.
     const atHomes = (homes: number[]) =>
       firstFound([follow(homes[0], ask), ...homes.map(async (it) => (await memberAt(it)) && ask(it))]);
-    const known = this.#lists.get(`${tenant}/${family}`);
-    const remembered = known && (await atHomes(known.map((list) => homeOf(list, name))));
-    if (remembered) return remembered.cell;
+    const known = this.#lists.get(family);
+    if (known && (await atHomes(known.map((list) => homeOf(list, name))))) return;
     // The family may have been deleted and made anew since. Any subnet that has it tells which ones decide.
     let answer: Answer | undefined;
     for (let asked = 0; !answer && (await hasSubnet(this.client, asked, options));) {
@@ -82,12 +110,9 @@ export class Names {
       answer = await firstFound(subnets.map(ask));
       asked += subnets.length;
     }
-    if (!answer) return undefined;
-    const found = await atHomes(answer.homes);
-    if (found) return found.cell;
+    if (!answer || (await atHomes(answer.homes))) return;
     // The subnets' copies of the family differ, or one has been restored, so all are asked.
-    await hasSubnet(this.client, Infinity, options);
-    return firstFound(this.client.network.subnets.map((_, subnet) => memberAt(subnet)));
+    await firstFound(await this.#askAll(memberAt, options));
   }
 
   async #ask(
@@ -97,16 +122,24 @@ export class Names {
     name: string,
     options: WaitOptions,
   ): Promise<Answer | undefined> {
-    const rowKeys = [keys.family(tenant, family), keys.member(tenant, family, name), keys.suspectedRestore()];
+    const rowKeys = [
+      keys.family(tenant, family),
+      keys.member(tenant, family, name),
+      keys.suspectedRestore(),
+      keys.closedFamily(tenant, family),
+    ];
     const { rows } = await readRows(this.client, subnet, rowKeys, { ...options, mustBeFresh: true });
-    const [terms, member, suspicion] = rows;
+    const [terms, member, suspicion, closed] = rows;
     if (!terms) return undefined;
     const lists = listsOf(terms);
-    this.#lists.set(`${tenant}/${family}`, lists);
+    // A restored subnet may have lost the later lists.
+    if (lists.length >= (this.#lists.get(`${tenant}/${family}`)?.length ?? 0))
+      this.#lists.set(`${tenant}/${family}`, lists);
     return {
       homes: lists.map((list) => homeOf(list, name)),
       cell: member && { subnet, tenant, number: member.u32() },
-      suspectsRestore: suspicion !== undefined,
+      mayLackLists: suspicion !== undefined || closed !== undefined,
+      mayHaveTwoCells: closed?.u8() === CLOSED_FOR_NAMES,
     };
   }
 }

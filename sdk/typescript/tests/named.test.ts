@@ -53,3 +53,23 @@ test("a stale proof does not show that a member is absent", async () => {
 
   await assert.rejects(client.named(1, "lot", "vase", patient()), { name: "Unanswered" });
 });
+
+// Bug 4003. The subnet that has lost the later list answers first.
+test("a name that has two cells leads to neither", async () => {
+  const client = new Client({ ...network, subnets: [network.subnets[0], network.subnets[0]] });
+  const family = (...lists: number[]) =>
+    lists.length === 1
+      ? [1, 0, 0, 0, 0, 0]
+      : [1, 0, 0, 128, 1, 0, ...Array(36).fill(0), 1, 0, 0, 0, 1, 0, 0, 0, 0, 0];
+
+  client.read = async (subnet) => {
+    await new Promise((resolve) => setTimeout(resolve, subnet));
+    const rows = [subnet === 0 ? family(0) : family(0, 1), [7, 0, 0, 0], undefined, undefined];
+    const pages = rows.map((row) => ({
+      entries: row ? [{ key: new Uint8Array(), value: new Uint8Array(row) }] : [],
+    }));
+    return { isStale: false, pages } as never;
+  };
+
+  await assert.rejects(client.named(1, "lot", "vase"), { name: "TwoCells" });
+});

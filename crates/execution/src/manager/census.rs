@@ -1,15 +1,16 @@
-//! **`tenant.census`.** Before version 14 a tenant could be admitted without the registrar.
+//! **`tenant.census`.** A restored registrar has forgotten numbers, and before version 14 a tenant could be admitted without it.
 //!
-//! After an upgrade from version 14 or older, subnet 0 gives out no number until each other subnet has listed
+//! After a restore, or an upgrade from version 14 or older, subnet 0 gives out no number until each other subnet has listed
 //! its tenants, once, through the streams. It reserves the numbers of those that it lacks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::PublicKey;
 use tess_protocol::introduction::{CENSUS, Census, Reservation};
 use tess_protocol::manager::{Admit, Tenant};
+use tess_protocol::restore::Consulted;
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, decode, encode, keys};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack};
+use tess_routing::{Answer, BlockContext, CellHandle, Name, Request, ReturnStack};
 
 use super::invalid;
 use crate::runner::Runner;
@@ -25,6 +26,17 @@ pub(super) enum Waiting {
     Reserve((TenantId, Reservation)),
     Query { from: CellId, args: Vec<u8> },
     Ordered((u64, TenantId)),
+}
+
+/// Has the census go on there, or at the next subnet that the governors have not given up on. It ends after the last.
+pub(super) fn go_on_at(ctx: &mut BlockContext, mut next: Census) {
+    while ctx.state.read(&Consulted::key(next.subnet)) == Some(Consulted::GivenUp) {
+        next = Census { subnet: SubnetId(next.subnet.0 + 1), ..Census::FIRST };
+    }
+    match ctx.router().destination(next.subnet) == next.subnet {
+        true => _ = ctx.state.write(&Census::KEY, &next),
+        false => ctx.state.delete(&Census::KEY),
+    }
 }
 
 impl Runner<'_> {
@@ -107,10 +119,7 @@ impl Runner<'_> {
                 Some(&(after, _)) => Census { subnet, after },
                 None => Census { subnet: SubnetId(subnet.0 + 1), ..Census::FIRST },
             };
-            match ctx.router().destination(next.subnet) == next.subnet {
-                true => _ = ctx.state.write(&Census::KEY, &next),
-                false => ctx.state.delete(&Census::KEY),
-            }
+            go_on_at(ctx, next);
         }
         self.after_census(handle, waiting, return_stack)
     }

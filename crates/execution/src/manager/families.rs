@@ -3,9 +3,10 @@
 //! **`family.lists`.** A subnet's copy of a family only gains lists, up to 8, and needs no storage for that.
 //! A family with several is never deleted, since its members' payments have the first home in their keys.
 //!
-//! **`family.restored`.** A restore can lose a list. So while a restore is suspected, a request waits at what
-//! seems to be its last home, unless that has had the name. The operator ends the suspicion with
-//! `end_restore`, after `learn_family` has brought the peers' lists.
+//! **`family.restored`.** A restore can lose a list, or the removal of a creator. So while one is suspected, a request
+//! waits if it would create or delete a member, or report that a name has never had one. `learn_family`
+//! brings the peers' lists. If the copies still differ, the family is closed (`restore.closed`), and such
+//! requests fail. Its owner may then give it other lists here, as long as it has no member here.
 
 use std::collections::BTreeSet;
 
@@ -13,12 +14,14 @@ use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CREATORS_MAX, FAMILY_LISTS_MAX, FAMILY_SUBNETS_MAX, Family, Member};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::SetFamily;
+use tess_protocol::restore::Part;
 use tess_protocol::{CellId, Failure, Proof, TenantId, decode, encode};
 use tess_routing::layout::{self, Rows, row_bytes};
 use tess_routing::{Answer, count_module_users};
 
 use super::cells::not_deployed;
 use super::methods::digest_of_init;
+use super::restored::require_open;
 use super::{check_name, invalid};
 use crate::host_context::storage_is_full;
 use crate::runner::Runner;
@@ -29,6 +32,8 @@ impl Runner<'_> {
         check_name(&name)?;
         let key = Family::key(tenant, &name);
         let old: Option<Family> = self.ctx().state.read(&key);
+        let members = KeyRange::under(Member::prefix(tenant, &name));
+        let has_members = self.ctx().state.next(&members.start, &members.end).is_some();
         // A change that was drafted before a later list was added leaves the lists alone.
         if let (Some(old), Some(new)) = (&old, &mut new)
             && old.continues(new)
@@ -36,19 +41,23 @@ impl Runner<'_> {
             (new.subnets, new.earlier) = (old.subnets.clone(), old.earlier.clone());
         }
         match &new {
-            Some(new) => self.check_family(manager, &name, old.as_ref(), new)?,
+            Some(new) => {
+                // Rule `family.restored`. The family may have been deleted since the backup, and set up anew.
+                let is_void =
+                    !has_members && require_open(self.ctx(), &Part::Family(tenant, name.clone())).is_err();
+                let kept = old.as_ref().filter(|old| !is_void || new.continues(old));
+                self.check_family(manager, &name, kept, new)?
+            }
             // Rule `family.lists`. An import that is being abandoned has made no cell.
             None if old.as_ref().is_some_and(|it| !it.earlier.is_empty())
                 && !self.ctx().account(tenant).is_importing =>
             {
                 return Err(invalid(Family::why_kept(&name)));
             }
-            None => {
-                let members = KeyRange::under(Member::prefix(tenant, &name));
-                if self.ctx().state.next(&members.start, &members.end).is_some() {
-                    return Err(invalid(format!("family {name:?} has members. Delete them first")));
-                }
+            None if has_members => {
+                return Err(invalid(format!("family {name:?} has members. Delete them first")));
             }
+            None => {}
         }
         let init_key = layout::former_method(manager, &name);
         let first_init = self.ctx().state.read(&init_key);
@@ -69,7 +78,7 @@ impl Runner<'_> {
         // A further list is how a full subnet is relieved, so it needs no room. All of a family's come to about 4 KiB at most.
         let lists_bytes = |it: &Family| it.lists().map(|list| encode(list).len() as u64).sum::<u64>();
         let unchecked = match (&old, &new) {
-            (Some(old), Some(new)) if new.earlier != old.earlier => {
+            (Some(old), Some(new)) if new.earlier != old.earlier && new.continues(old) => {
                 lists_bytes(new) - lists_bytes(old) + size_of::<u32>() as u64
             }
             _ => 0,

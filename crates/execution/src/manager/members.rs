@@ -14,6 +14,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::catalog::{self, CellEntry, CellName, Created, Family, Member};
 use tess_protocol::manager::{CREATE_MEMBER, DELETE_MEMBER, DELETE_SELF, FIND_MEMBER};
+use tess_protocol::restore::{Difference, Part};
 use tess_protocol::{Caller, CellId, Failure, SubnetId, TypeDigest, decode, encode, or_default};
 use tess_routing::bounds::{LOOKUP_GAS, RETURN_STACK_STEPS_MAX};
 use tess_routing::layout::{self, Rows};
@@ -22,6 +23,7 @@ use tess_routing::{Answer, Body, CellHandle, Message, Name, Need, RELAY, Request
 use super::cells::{new_entry, pay_for_name};
 use super::deletion::is_retired;
 use super::families::no_family;
+use super::restored::is_closed;
 use super::{ARGUMENT_BYTE_GAS, check_name, invalid};
 use crate::host_context::charge_for_row;
 use crate::logs;
@@ -172,8 +174,16 @@ impl Runner<'_> {
         family: &Family,
         request: &mut MemberRequest,
     ) -> Result<Route, Failure> {
-        let (ctx, MemberRequest { member, list, .. }) = (self.ctx(), request);
+        let (ctx, MemberRequest { member, list, action, .. }) = (self.ctx(), request);
         let (here, tenant) = (ctx.router().here(), sender.tenant);
+        let part = Part::Family(tenant, member.family.clone());
+        let difference = ctx.state.read(&part.key());
+        if difference == Some(Difference::Names) {
+            return Err(is_closed(&part));
+        }
+        // Rule `family.restored`.
+        let is_in_doubt = ctx.suspects_restore() || difference.is_some();
+        let in_doubt = || if difference.is_some() { Err(is_closed(&part)) } else { Ok(Route::Wait) };
         let homes = Vec::from_iter(family.homes_of(&member.name));
         if *list == 0 && homes[0] != here && !sender.is_manager() {
             return Ok(Route::To(homes[0]));
@@ -190,23 +200,26 @@ impl Runner<'_> {
         let key = member.key(tenant);
         pay_for_name(ctx, tenant, &key);
         if let Some(number) = ctx.state.read(&key) {
-            return Ok(Route::Here(Some(CellId { subnet: here, tenant, number })));
+            return match action {
+                Action::Delete if is_in_doubt => in_doubt(),
+                _ => Ok(Route::Here(Some(CellId { subnet: here, tenant, number }))),
+            };
         }
         let next = (0..).zip(homes).skip(usize::from(*list) + 1).find(|(_, home)| *home != here);
-        if next.is_none() && !ctx.suspects_restore() {
+        if next.is_none() && !is_in_doubt {
             return Ok(Route::Here(None));
         }
         // A name stays on its subnet for good, since a restore could bring its deleted cell back.
         let key = catalog::deleted_name(tenant, &CellName::Member(member.clone()).digest());
         pay_for_name(ctx, tenant, &key);
-        Ok(match next {
-            _ if ctx.state.get(&key).is_some() => Route::Here(None),
-            Some((next, home)) => {
+        match (ctx.state.get(&key).is_some(), next) {
+            (true, _) if !is_in_doubt || matches!(action, Action::Find) => Ok(Route::Here(None)),
+            (false, Some((next, home))) => {
                 *list = next;
-                Route::To(home)
+                Ok(Route::To(home))
             }
-            None => Route::Wait,
-        })
+            _ => in_doubt(),
+        }
     }
 
     /// A later step of the cell's chain (rule `quota.later-step`), so it needs no room.

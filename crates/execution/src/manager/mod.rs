@@ -20,6 +20,7 @@ mod pauses;
 mod peer_height;
 mod purge;
 mod recovery;
+mod restored;
 mod stamps;
 mod tenant_query;
 mod tenants;
@@ -39,9 +40,10 @@ use tess_protocol::manager::{
     UpgradeTrial,
 };
 use tess_protocol::pause::PAUSE;
+use tess_protocol::restore::{AWAITS_REALIGN, LEARN_MEMBER, LEARN_OWNERS, SET_CLOSED};
 use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, encode};
 use tess_routing::layout::Rows;
-use tess_routing::{Answer, Body, CellHandle, ReturnStack};
+use tess_routing::{Answer, Body, CellHandle, Message, ReturnStack};
 
 use self::census::Waiting;
 pub(crate) use self::deletion::refuse_if_deleted;
@@ -64,10 +66,25 @@ const MANAGER_GAS: u64 = 20_000;
 const ARGUMENT_BYTE_GAS: u64 = 1;
 
 impl Runner<'_> {
-    pub(crate) fn manage(&mut self, handle: CellHandle, body: &Body, mut return_stack: ReturnStack) {
+    pub(crate) fn manage(&mut self, handle: CellHandle, body: Body, mut return_stack: ReturnStack) {
         let tenant = self.ctx().id(handle).tenant;
         self.ctx().charge(tenant, MANAGER_GAS);
-        let answer = match body {
+        // Rule `restore.gate`. Another subnet would admit a tenant with the owners that it is shown.
+        let is_gated = self.ctx().suspects_restore()
+            && match &body {
+                Body::Client(call) => !restored::passes_gate(call),
+                Body::Call { from, method, .. } => method.name == QUERY_TENANT && from.is_manager(),
+                _ => false,
+            };
+        let answer = match &body {
+            Body::Client(_) if is_gated && self.ctx().has_waited_out_suspicion() => {
+                Err(invalid(AWAITS_REALIGN))
+            }
+            _ if is_gated => {
+                let message = Message { to: self.ctx().id(handle), body, return_stack };
+                self.ctx().take_back(handle);
+                return self.ctx().wait(message, None);
+            }
             Body::Client(call) => self.obey(handle, call, &mut return_stack),
             // A state from before version 14 may have the timer that gave migrations their turns.
             Body::Timer { handler, .. } => {
@@ -127,6 +144,7 @@ impl Runner<'_> {
     ) -> Result<Answer, Failure> {
         let tenant = call.cell().tenant;
         self.check_sender(call)?;
+        self.check_owners_are_open(call)?;
         if call.method() != JOIN && !self.has_been_added(call.cell().subnet) {
             return Err(invalid("this subnet has no governors yet. Submit the order that adds it"));
         }
@@ -138,7 +156,7 @@ impl Runner<'_> {
         match call.method() {
             ADMIT | SUSPEND | RESUME | LIMIT_MODULES | REALIGN | ANSWER_REALIGN | COMPLETE_RECOVERY
             | SET_MEMORY | SET_WIDTH | SET_QUOTAS | ACTIVATE | JOIN | INTRODUCE | RESERVE | CENSUS
-            | COMPLETE_ADMISSION | LEARN_FAMILY | END_RESTORE
+            | COMPLETE_ADMISSION | LEARN_FAMILY | LEARN_MEMBER | LEARN_OWNERS | SET_CLOSED | END_RESTORE
                 if tenant != TenantId::OPERATOR =>
             {
                 Err(invalid(format!("only the operator may call `{}`", call.method())))
@@ -164,7 +182,10 @@ impl Runner<'_> {
             REALIGN => self.realign(arguments(call)?),
             ANSWER_REALIGN => self.answer_realign(arguments(call)?),
             LEARN_FAMILY => self.learn_family(arguments(call)?),
-            END_RESTORE => Ok(Answer::Replied(encode(&self.ctx().clear_restore()))),
+            LEARN_MEMBER => self.learn_member(arguments(call)?),
+            LEARN_OWNERS => self.learn_owners(arguments(call)?),
+            SET_CLOSED => self.set_closed(arguments(call)?),
+            END_RESTORE => self.end_restore(),
             DEPLOY => self.deploy(tenant, call.args(), Some(return_stack)),
             UPLOAD => self.upload(call, arguments(call)?, return_stack),
             CREATE => self.create(call, arguments(call)?),

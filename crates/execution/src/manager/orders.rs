@@ -15,15 +15,17 @@ use std::collections::BTreeMap;
 
 use tess_crypto::PublicKey;
 use tess_protocol::catalog::{self, CellEntry};
-use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Task};
+use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Signers, Task};
 use tess_protocol::introduction::Arrival;
 use tess_protocol::manager::{Kept, Tenant};
+use tess_protocol::restore::{Consulted, Part};
 use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
 use tess_state::State;
 
 use super::invalid;
+use super::restored::require_open;
 use super::stamps::Delegates;
 use super::upgrade::Mode;
 use crate::runner::Runner;
@@ -78,20 +80,18 @@ impl Runner<'_> {
         let date = &date.unwrap_or_default();
         let outcome = match action {
             Action::HandOver { signers, delegate } => {
-                self.replace_retired_issuer(
-                    tenant,
-                    &Vec::from_iter(delegate.into_iter().chain(signers.keys.clone())),
-                );
+                self.hand_over(tenant, &ownership, &signers, delegate.unwrap_or(NO_DELEGATE));
                 (ownership.signers, ownership.handovers) = (signers, ownership.handovers.saturating_add(1));
-                self.set_delegate(tenant, delegate.unwrap_or(NO_DELEGATE));
-                // The keys are evidently not lost, and the new owners might not know of the notice.
-                self.end_recovery(tenant);
                 Ok(())
             }
             Action::Manage { only_on: Some(other), .. } | Action::NextEpoch { only_on: Some(other), .. }
                 if other != call.cell().subnet =>
             {
                 Ok(())
+            }
+            // Rule `restore.closed`. Its signers may have been retired.
+            Action::Manage { .. } if let Err(closed) = require_open(self.ctx(), &Part::Owners(tenant)) => {
+                in_words(Err(closed))
             }
             Action::Manage { tasks, .. } => {
                 self.perform_ordered(tenant, tasks, date, Delegates::Present, |runner, task| {
@@ -141,6 +141,7 @@ impl Runner<'_> {
             | Task::Resume(_) => self.govern_tenant(task),
             Task::SetMemory(memory) => self.set_memory(memory),
             Task::SetWidth(width) => self.set_width(width),
+            Task::GiveUpOn(peer) => self.note_consulted(peer, Consulted::GivenUp),
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm, None),
             Task::Create(create) => {
                 let cell = CellId { number: create.number, ..call.cell() };
@@ -180,6 +181,22 @@ impl Runner<'_> {
         Err(invalid(format!(
             "cell {cell} is not the one that the order was proposed for, and is left as it is. A restore may have freed its number"
         )))
+    }
+
+    /// Does all of a handover but write the new [`Ownership`].
+    pub(super) fn hand_over(
+        &mut self,
+        tenant: TenantId,
+        from: &Ownership,
+        to: &Signers,
+        delegate: PublicKey,
+    ) {
+        self.note_former_owners(tenant, from);
+        let keys = [delegate].into_iter().filter(|it| *it != NO_DELEGATE).chain(to.keys.clone());
+        self.replace_retired_issuer(tenant, &Vec::from_iter(keys));
+        self.set_delegate(tenant, delegate);
+        // The keys are evidently not lost, and the new owners might not know of the notice.
+        self.end_recovery(tenant);
     }
 
     /// Rule `passes.retired`. To be called before the tenant goes to the keys in `next`. The first of them issues passes in place of

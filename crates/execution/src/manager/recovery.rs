@@ -9,12 +9,14 @@ use std::time::Duration;
 use tess_crypto::{Hash, PublicKey};
 use tess_protocol::directory::{Ownership, RECOVERY_DELAY, Recovery};
 use tess_protocol::manager::no_such_tenant;
+use tess_protocol::restore::Part;
 use tess_protocol::stamp::{OrderDate, SUPERSEDED, Setting};
 use tess_protocol::{Block, Failure, TenantId, keys};
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, BlockContext};
 
 use super::invalid;
+use super::restored::require_open;
 use crate::runner::Runner;
 
 /// A subnet that works makes a block every few seconds.
@@ -82,6 +84,7 @@ impl Runner<'_> {
         else {
             return Err(invalid(format!("tenant {tenant} is not being recovered")));
         };
+        require_open(self.ctx(), &Part::Recovery(tenant))?;
         let left = due.since(self.ctx().time());
         if !left.is_zero() {
             let minutes = left.as_micros().div_ceil(60_000_000);

@@ -18,6 +18,7 @@ use tess_protocol::introduction::{
 };
 use tess_protocol::limits::ARGS_BYTES_MAX;
 use tess_protocol::manager::Admit;
+use tess_protocol::restore::Part;
 use tess_protocol::stamp::{SUPERSEDED, Setting};
 use tess_protocol::{CellId, Failure, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::Rows;
@@ -26,6 +27,7 @@ use tess_routing::{Answer, CellHandle, Name, Request, ReturnStack};
 use super::admissions::{self, Entry};
 use super::arrivals::TenantRows;
 use super::introductions::family_in;
+use super::restored::require_open;
 use super::tenants::check_owner;
 use super::{check_name, invalid};
 use crate::runner::Runner;
@@ -90,6 +92,9 @@ impl Runner<'_> {
         else {
             return self.ctx().answer(handle, return_stack, Answer::Failed(Failure::UnknownMethod));
         };
+        if let Err(closed) = require_open(self.ctx(), &Part::Owners(id)) {
+            return self.ctx().answer(handle, return_stack, Answer::Failed(closed));
+        }
         // This does nothing unless we are the registrar, and the number is free.
         _ = self.reserve((id, Reservation { subnet: from.subnet, owner }));
         // That subnet gets our answer about its own reservation first, so it will have the tenant.

@@ -5,6 +5,7 @@ use tess_protocol::directory::Task;
 use tess_protocol::manager::{
     Admit, Controls, LimitModules, Memory, Realign, SetQuotas, Suspend, Width, no_such_tenant,
 };
+use tess_protocol::restore::Consulted;
 use tess_protocol::{Failure, SubnetId, TenantId, encode};
 use tess_routing::{Answer, BlockContext, RealignQuestion};
 
@@ -93,13 +94,17 @@ impl Runner<'_> {
         Ok(Answer::Replied(Vec::new()))
     }
 
-    pub(super) fn realign(&mut self, Realign { peer, head }: Realign) -> Result<Answer, Failure> {
+    pub(super) fn realign(
+        &mut self,
+        Realign { peer, head, backup_height }: Realign,
+    ) -> Result<Answer, Failure> {
         let network = self.listed_network();
         let ctx = self.ctx();
         require_peer(ctx, peer)?;
         let Some(proof) = head else { return Ok(Answer::Replied(encode(&ctx.begin_realigning(peer)))) };
         ctx.charge(TenantId::OPERATOR, PROOF_GAS);
-        let has_moved = ctx.finish_realigning(&network, peer, &proof).map_err(invalid)?;
+        let has_moved = ctx.finish_realigning(&network, peer, &proof, backup_height).map_err(invalid)?;
+        self.note_consulted(peer, Consulted::Answered)?;
         Ok(Answer::Replied(encode(&has_moved)))
     }
 
@@ -113,7 +118,7 @@ impl Runner<'_> {
     }
 }
 
-fn require_peer(ctx: &BlockContext, peer: SubnetId) -> Result<(), Failure> {
+pub(super) fn require_peer(ctx: &BlockContext, peer: SubnetId) -> Result<(), Failure> {
     if ctx.router().destination(peer) == ctx.router().here() {
         return Err(invalid(format!("subnet {peer} is not a peer of this one")));
     }

@@ -579,22 +579,6 @@ fn an_abandoned_addition_that_follows_the_admission_names_no_owners() {
     assert_ne!(net.owners(SHOP), [BOB], "bug 1630: a subnet that was never added has named the owners");
 }
 
-/// What is left of bug 1260. The twin is subnet 0 as a backup from before the admission has it.
-#[test]
-#[should_panic(expected = "bug 1260")]
-fn an_old_admission_gives_a_restored_registrar_no_retired_key() {
-    let [mut net, mut twin] = [(); 2].map(|()| Net::without_tenants(2, 0, 1));
-    net.round();
-    twin.round();
-    let admission = net.enact_on(0, everywhere(Task::Admit(admit(SHOP, ALICE))));
-    net.enact(SHOP, hand_over(1, &[BOB], Some(BOB)), &[BOB]);
-
-    twin.grants(OWNER, manager(0, GOVERNORS), ORDER, &admission);
-    twin.complete(OWNER, 0, &admission.order);
-
-    assert!(twin.record(0, SHOP).is_none_or(|it| it.terms.owner == key(BOB).public()), "bug 1260");
-}
-
 /// Bug 1120.
 #[test]
 fn an_order_with_a_proof_from_just_before_a_handover_gives_the_retired_key_no_subnet() {

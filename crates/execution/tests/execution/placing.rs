@@ -12,14 +12,14 @@ use crate::hostile::Dice;
 use crate::net::*;
 use crate::restores::{Rows, backup, restore};
 
-fn placed(family: &Family, subnets: &[u16]) -> Family {
+pub(crate) fn placed(family: &Family, subnets: &[u16]) -> Family {
     let mut family = family.clone();
     family.place_on(subnets.iter().copied().map(SubnetId).collect());
     family
 }
 
 /// Each name's cells, on all subnets.
-fn members(net: &mut Net) -> BTreeMap<String, Vec<(u16, CellEntry)>> {
+pub(crate) fn members(net: &mut Net) -> BTreeMap<String, Vec<(u16, CellEntry)>> {
     let mut members = BTreeMap::<_, Vec<_>>::new();
     for subnet in 0..net.subnets.len() as u16 {
         for entry in net.values::<CellEntry>(subnet, CellEntry::prefix(SHOP)) {
@@ -31,7 +31,7 @@ fn members(net: &mut Net) -> BTreeMap<String, Vec<(u16, CellEntry)>> {
     members
 }
 
-fn restore_all_nodes(net: &mut Net, subnet: u16, rows: &Rows) {
+pub(crate) fn restore_all_nodes(net: &mut Net, subnet: u16, rows: &Rows) {
     restore(net, subnet, rows);
     let host = &mut net.subnets[usize::from(subnet)];
     (host.maker_since, net.may_answer_twice) = (host.summary.block.height.next(), true);
@@ -46,22 +46,6 @@ fn manage(net: &mut Net, manager: CellId, method: &str, args: &[u8]) -> Vec<u8> 
         Verdict::Replied(reply) => reply,
         other => panic!("`{method}`: {other:?}"),
     }
-}
-
-/// As `tess realign`.
-fn realign(net: &mut Net, subnet: u16) {
-    let operator = |subnet| manager(subnet, TenantId::OPERATOR);
-    for peer in (0..net.subnets.len() as u16).filter(|it| *it != subnet) {
-        let args = |head| encode(&Realign { peer: SubnetId(peer), head });
-        let question = manage(net, operator(subnet), REALIGN, &args(None));
-        manage(net, operator(peer), ANSWER_REALIGN, &[encode(&subnet), question].concat());
-        let head = net.prove(peer, [keys::realign_answer(SubnetId(subnet))]);
-        manage(net, operator(subnet), REALIGN, &args(Some(head)));
-        let key = Family::key(SHOP, "lot");
-        let proof = net.prove(peer, [key.clone()]);
-        manage(net, operator(subnet), LEARN_FAMILY, &encode(&(key, proof)));
-    }
-    assert_eq!(manage(net, operator(subnet), END_RESTORE, &[]), encode(&true));
 }
 
 #[test]
@@ -178,7 +162,7 @@ fn a_home_that_is_restored_to_before_a_new_list_creates_no_second_cell() {
         assert_eq!((created(net.verdict(calls[0])).cell, members(&mut net)["far"].len()), (old, cells));
         if is_told {
             assert!(last_line(&mut net, house).contains("tess realign"));
-            realign(&mut net, 0);
+            net.realign(0);
             net.wait(3);
             assert_eq!(created(net.verdict(calls[1])).cell, far);
         }
@@ -219,7 +203,8 @@ fn no_name_has_two_cells_whichever_subnets_hear_of_lists_late_or_are_restored() 
                 0 if latest.earlier.len() + 1 < FAMILY_LISTS_MAX => {
                     latest = placed(&latest, &[subnet, (subnet + 1 + dice.below(3) as u16) % 4]);
                 }
-                1..6 => {
+                // A restored subnet takes no change.
+                1..6 if !restored.contains(&subnet) => {
                     let set = SetFamily { name: "lot".into(), family: Some(latest.clone()) };
                     manage(&mut net, manager(subnet, SHOP), SET_FAMILY, &encode(&set));
                 }
@@ -229,7 +214,7 @@ fn no_name_has_two_cells_whichever_subnets_hear_of_lists_late_or_are_restored() 
                     restore_all_nodes(&mut net, subnet, &backups[usize::from(subnet)]);
                     restored.insert(subnet);
                 }
-                8..12 if restored.remove(&subnet) => realign(&mut net, subnet),
+                8..12 if restored.remove(&subnet) => _ = net.realign(subnet),
                 12..15 => {
                     _ = net.send(turn as u32, house, &request(house, DELETE_MEMBER, encode(&("lot", name))))
                 }

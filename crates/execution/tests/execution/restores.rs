@@ -46,7 +46,12 @@ fn call_operator(net: &mut Net, subnet: u16, method: &str, args: &[u8]) -> Verdi
 }
 
 pub(crate) fn call_realign(net: &mut Net, subnet: u16, head: Option<Proof>) -> Verdict {
-    call_operator(net, subnet, REALIGN, &encode(&Realign { peer: SubnetId(1 - subnet), head }))
+    call_operator(
+        net,
+        subnet,
+        REALIGN,
+        &encode(&Realign { peer: SubnetId(1 - subnet), head, backup_height: None }),
+    )
 }
 
 /// Makes the first call, and returns the subnet's number and its question.

@@ -5,7 +5,8 @@
 //!
 //! Each slice names its *run* and its position there. A run is the blocks of one incarnation of a maker,
 //! between two pauses of 2 s in the chain. A subnet notes how far it has got in the last 1,025 runs of each
-//! of a peer's makers. A slice of a forgotten run is sent again.
+//! of a peer's makers. Once a list is full, nothing shows whether a slice from before its first run was
+//! taken, so `realign` refuses to go on until it is told the backup's height.
 //!
 //! Slices of version 15 or older have only dates. Such a slice counts as taken if it is no later than the
 //! last that the peer took, and lies in none of the peer's *gaps*. Those are up to 256 spans of 2 s or more
@@ -13,7 +14,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
-use tess_protocol::{Block, BlockHash, Incarnation, NodeIndex, SubnetId, Time, TimeGaps, encode, keys};
+use tess_protocol::{
+    Block, BlockHash, Height, Incarnation, NodeIndex, SubnetId, Time, TimeGaps, encode, keys,
+};
 use tess_state::State;
 
 use crate::BlockContext;
@@ -49,10 +52,29 @@ impl Origin {
         Self { run: Run::DATED, position: date }
     }
 
-    /// Whether a subnet has taken the slice, if it has got this far in its run and has noted these gaps.
-    pub(crate) fn is_taken(self, reached: u64, gaps: &TimeGaps) -> bool {
-        self.position <= reached && !(self.run == Run::DATED && gaps.contains(Time(self.position)))
+    /// Whether a subnet has taken the slice, if that is its progress in the run, and it has noted these gaps. `None` if it cannot tell.
+    pub(crate) fn is_taken(self, progress: Progress, gaps: &TimeGaps) -> Option<bool> {
+        match progress {
+            Progress::Reached(position) => Some(
+                self.position <= position && !(self.run == Run::DATED && gaps.contains(Time(self.position))),
+            ),
+            Progress::ForgottenBefore(position) => (self.position > position).then_some(false),
+        }
     }
+
+    /// Of the block that made the slice, unless its run is [`Run::DATED`].
+    pub(crate) fn height(self) -> Height {
+        Height(self.position >> INDEX_BITS)
+    }
+}
+
+/// How far a subnet has got in one of a peer's runs.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Progress {
+    /// The highest position that it has taken, or 0.
+    Reached(u64),
+    /// The run is not in its maker's list, which is full, and begins with a run that reached this position.
+    ForgottenBefore(u64),
 }
 
 /// What gives one block's slices their stamps and origins.
@@ -61,6 +83,7 @@ pub(crate) struct Stamper {
     /// No other block has it, on any history.
     seed: u64,
     maker: NodeIndex,
+    height: Height,
     incarnation: Option<Incarnation>,
 }
 
@@ -73,15 +96,16 @@ impl Stamper {
         if TimeGaps::is_gap(before, block.time) {
             state.write(&keys::last_pause(), &seed);
         }
-        Self { seed, maker: block.maker, incarnation: Incarnation::of(block) }
+        Self { seed, maker: block.maker, height: block.height, incarnation: Incarnation::of(block) }
     }
 
     /// For the block's slice of this index among those for one peer.
     pub(crate) fn stamp(self, state: &mut State, index: u64) -> (Stamp, Origin) {
         // An epoch's first block has no incarnation, so it is a run by itself.
-        let (id, height) = self.incarnation.map_or((self.seed, 1), |Incarnation { id, height }| {
-            (digest(&(id, state.read::<u64>(&keys::last_pause()))), height.0)
-        });
+        let (id, height) =
+            self.incarnation.map_or((self.seed, self.height.0), |Incarnation { id, height }| {
+                (digest(&(id, state.read::<u64>(&keys::last_pause()))), height.0)
+            });
         let origin = Origin { run: Run { maker: self.maker, id }, position: (height << INDEX_BITS) + index };
         (Stamp(self.seed.wrapping_add(index)), origin)
     }
@@ -125,12 +149,15 @@ impl BlockContext {
         }
     }
 
-    /// The highest position that this subnet has taken of one of the peer's runs, or 0.
-    pub(crate) fn reached_in(&mut self, peer: SubnetId, run: Run) -> u64 {
+    pub(crate) fn progress_in(&mut self, peer: SubnetId, run: Run) -> Progress {
         let earlier: Vec<Reached> = self.state.read(&keys::earlier_runs(peer, run.maker)).unwrap_or_default();
         self.meter.gas_used += size_of_val(&earlier[..]) as u64 * ROW_BYTE_GAS;
+        let oldest = earlier.first().filter(|_| earlier.len() >= Incarnation::EARLIER_MAX).map(|(_, it)| *it);
         let all = earlier.into_iter().chain(self.state.read(&keys::latest_run(peer, run.maker)));
-        all.filter(|(id, _)| *id == run.id).map(|(_, position)| position).max().unwrap_or(0)
+        match (all.filter(|(id, _)| *id == run.id).map(|(_, position)| position).max(), oldest) {
+            (None, Some(oldest)) => Progress::ForgottenBefore(oldest),
+            (reached, _) => Progress::Reached(reached.unwrap_or(0)),
+        }
     }
 
     fn rewrite<T: BorshSerialize + BorshDeserialize + Default>(

@@ -10,12 +10,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::Verifier;
-use tess_protocol::{Certificate, Network, Proof, SubnetId, Time, TimeGaps, decode, keys};
+use tess_protocol::restore::FORGOTTEN_RUNS;
+use tess_protocol::{Certificate, Height, Network, Proof, SubnetId, Time, TimeGaps, decode, keys};
 use tess_state::Witness;
 
 use crate::bounds::{QUESTION_RUNS_MAX, ROW_BYTE_GAS, ROW_GAS};
 use crate::layout::{self, Rows, numbered};
-use crate::streams::origins::{Origin, Run, digest};
+use crate::streams::origins::{Origin, Progress, Run, digest};
 use crate::streams::stamps::{Stamp, Stamps};
 use crate::{BlockContext, StreamHead};
 
@@ -33,16 +34,18 @@ struct RealignAnswer {
     question: RealignQuestion,
     /// The answering subnet's.
     head: StreamHead,
-    /// A position for each run of the question.
-    reached: Vec<u64>,
+    /// For each run of the question.
+    progress: Vec<Progress>,
     gaps: TimeGaps,
 }
 
 impl RealignAnswer {
-    /// A run that was not asked about has begun since the question.
-    fn has_taken(&self, origin: Origin) -> bool {
-        let mut runs = self.question.runs.iter().zip(&self.reached);
-        runs.any(|(run, reached)| *run == origin.run && origin.is_taken(*reached, &self.gaps))
+    /// `None` if it cannot tell. A run that was not asked about has begun since the question.
+    fn has_taken(&self, origin: Origin) -> Option<bool> {
+        match self.question.runs.iter().zip(&self.progress).find(|(run, _)| **run == origin.run) {
+            Some((_, progress)) => origin.is_taken(*progress, &self.gaps),
+            None => Some(false),
+        }
     }
 }
 
@@ -89,9 +92,9 @@ impl BlockContext {
             return Err("no subnet asks about so many runs");
         }
         let head = self.router.streams.get(&restored).copied();
-        let reached = question.runs.iter().map(|run| self.reached_in(restored, *run)).collect();
+        let progress = question.runs.iter().map(|run| self.progress_in(restored, *run)).collect();
         let gaps = self.state.read(&keys::stamp_gaps(restored)).unwrap_or_default();
-        let answer = RealignAnswer { question, head: head.unwrap_or_default(), reached, gaps };
+        let answer = RealignAnswer { question, head: head.unwrap_or_default(), progress, gaps };
         self.meter.gas_used += self.state.write(&keys::realign_answer(restored), &answer) * ROW_BYTE_GAS;
         Ok(head.is_some())
     }
@@ -102,6 +105,7 @@ impl BlockContext {
         network: &Network,
         peer: SubnetId,
         proof: &Proof,
+        backup_height: Option<Height>,
     ) -> Result<bool, &'static str> {
         let liveness = self.router.counters.liveness.get_mut(&peer);
         let asked = liveness
@@ -116,7 +120,16 @@ impl BlockContext {
         if digest(&answer.question) != asked {
             return Err("the proof is older than the first call of `realign`, or answers another question");
         }
-        Ok(self.realign(peer, &answer.head, |origin| answer.has_taken(origin)))
+        // A peer takes slices in order, so one that has forgotten runs since the backup has taken all that the backup holds.
+        let has_taken =
+            |it: Origin| answer.has_taken(it).or(backup_height.map(|backup| it.height() <= backup));
+        let head = self.router.streams.get(&peer).copied().unwrap_or_default();
+        let slices = (head.acknowledged..head.sent).filter_map(|number| self.stamps_of(peer, number));
+        let is_unsure = slices.map(|it| has_taken(it.origin)).rfind(|it| *it != Some(false)) == Some(None);
+        if is_unsure && self.must_renumber(peer, &head, &answer.head) {
+            return Err(FORGOTTEN_RUNS);
+        }
+        Ok(self.realign(peer, &answer.head, |origin| has_taken(origin) == Some(true)))
     }
 
     /// Goes on with both streams from where the peer has them. Any head that the peer has had leaves streams that are in line as they are.
@@ -128,12 +141,7 @@ impl BlockContext {
     ) -> bool {
         let before = self.router.streams.get(&peer).copied().unwrap_or_default();
         let mut head = before;
-        // Two histories may also have got equally far, and then no acknowledgement shows that they differ.
-        let last_freed =
-            self.stamps_of(peer, head.acknowledged).map_or(head.sent_stamp, |next| next.previous);
-        let is_level_with_another = theirs.received == head.acknowledged
-            && ![Stamp::default(), last_freed].contains(&theirs.received_stamp);
-        if self.has_forgotten(peer, &head, theirs) || is_level_with_another {
+        if self.must_renumber(peer, &head, theirs) {
             self.renumber(peer, &mut head, theirs, has_taken);
         }
         // The peer has freed these, so this subnet took them in the time that it has lost.
@@ -154,6 +162,15 @@ impl BlockContext {
             self.note_realignment(self.time().max(Time(last.0.saturating_add(1))));
         }
         head != before
+    }
+
+    fn must_renumber(&mut self, peer: SubnetId, head: &StreamHead, theirs: &StreamHead) -> bool {
+        // Two histories may also have got equally far, and then no acknowledgement shows that they differ.
+        let last_freed =
+            self.stamps_of(peer, head.acknowledged).map_or(head.sent_stamp, |next| next.previous);
+        let is_level_with_another = theirs.received == head.acknowledged
+            && ![Stamp::default(), last_freed].contains(&theirs.received_stamp);
+        self.has_forgotten(peer, head, theirs) || is_level_with_another
     }
 
     /// Frees the slices up to the last that the peer has taken, and moves the others to follow its last.

@@ -12,6 +12,7 @@ use tess_governance::delegate;
 use tess_interface::Interface;
 use tess_protocol::catalog::{CellName, FAMILY_LISTS_MAX, Family};
 use tess_protocol::manager::SetFamily;
+use tess_protocol::restore::Part;
 use tess_protocol::{CellId, SubnetId};
 use tess_release::Release;
 use tess_session::text::joined;
@@ -98,7 +99,16 @@ impl Args {
         let (copies, tenant) = (copies(session, &name).await?, session.tenant);
         let admitted = Vec::from_iter(copies.iter().map(|(subnet, _)| *subnet));
         ensure!(!admitted.is_empty(), "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
-        let present = || copies.iter().filter_map(|(_, copy)| copy.as_ref());
+        let is_closed = async |(subnet, _): &(SubnetId, _)| {
+            anyhow::Ok(session.manager(*subnet).closed(&Part::Family(tenant, name.clone())).await?.is_some())
+        };
+        let closed = try_join_all(copies.iter().map(is_closed)).await?;
+        // Rule `restore.closed`. A copy from a backup may have other lists, and creators that have been removed since.
+        let has_open = copies.iter().zip(&closed).any(|((_, copy), is_closed)| copy.is_some() && !is_closed);
+        let present = || {
+            let trusted = copies.iter().zip(&closed).filter(|(_, is_closed)| !has_open || !**is_closed);
+            trusted.filter_map(|((_, copy), _)| copy.as_ref())
+        };
         // An interrupted run, or a restore, leaves some subnets without the latest lists.
         let old = present().reduce(|best, it| if it.earlier.len() > best.earlier.len() { it } else { best });
         for (subnet, _) in copies.iter().filter(|_| old.is_none()) {
@@ -125,8 +135,8 @@ impl Args {
             _ if self.no_creators || !self.creator.is_empty() => {
                 try_join_all(self.creator.iter().map(|cell| session.cell(cell))).await?
             }
-            Some(old) => old.creators.clone(),
-            None => anyhow::bail!("name the cells that may create its members, each with --creator"),
+            Some(old) if has_open => old.creators.clone(),
+            _ => anyhow::bail!("name the cells that may create its members, each with --creator"),
         };
         upgrade_path::consult_deployed(session, &mut release).await?;
         let family = Family { module: release.module, creators, ..family };

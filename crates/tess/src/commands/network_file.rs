@@ -58,9 +58,9 @@ async fn other_addresses(session: &Session, present: &Network, node: NodeId) -> 
                 places.into_iter().zip(answers).filter_map(|(it, answers)| answers.then_some(it)).collect();
         }
     }
+    // An added subnet is always listed, so that `tess realign` knows of it even if a restore has lost its order.
     let is_added = usize::from(node.subnet.0) >= file.founding_subnets();
-    let entry = if is_added { &founder.addresses } else { &holder.addresses };
-    places.pop_if(|last| *last == entry);
+    places.pop_if(|last| !is_added && *last == &holder.addresses);
     places.into_iter().map(|it| OtherAddresses { node, addresses: it.clone() }).collect()
 }
 

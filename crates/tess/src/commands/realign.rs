@@ -1,102 +1,87 @@
 //! `tess realign`.
 
-use std::cell::RefCell;
-
 use anyhow::Result;
-use serde_json::json;
-use tess_client::{AllFamilies, Client};
-use tess_protocol::catalog::Family;
-use tess_protocol::{SubnetId, TenantId, Verdict, encode};
+use serde_json::{Value, json};
+use tess_client::Receipt;
+use tess_governance::differences::{Finding, Kind};
+use tess_governance::realign::{Compared, Realignment};
+use tess_protocol::{Height, SubnetId, TenantId, Verdict, encode};
 use tess_session::text::certified;
 
 use crate::Globals;
 use crate::output::Exit;
 use crate::session::Session;
 
-/// Run it whenever all of a subnet's nodes have been restored. What the subnet had under way at the backup runs again, so its messages may arrive twice. Read docs/operate/backups.md first.
+/// Run it whenever all of a subnet's nodes have been restored. It exits with 3 while a tenant differs from its copies on other subnets. Read docs/operate/backups.md first.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The subnet that was restored
     subnet: u16,
+    /// Open this tenant, although it differs from its copies on other subnets. It can be repeated
+    #[arg(long, value_name = "TENANT")]
+    accept: Vec<u16>,
+    /// The height of the backup that was restored. It is needed only if this command asks for it
+    #[arg(long, value_name = "HEIGHT")]
+    backup_height: Option<u64>,
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let (session, subnet) = (Session::open(globals).await?, SubnetId(args.subnet));
-    let (pool, (operator, _turn)) = (&session.pool, session.operator(globals).await?);
-    operator.see(subnet, pool.newest_certificate(subnet).await?.header.height);
-    let manager = pool.manager(&operator, subnet, TenantId::OPERATOR);
-    let latest = RefCell::new(AllFamilies::new());
-    let realign = async |peer| {
-        let receipt = manager.realign(peer).await?;
-        for (key, theirs) in manager.learn_families(peer).await? {
-            let mut latest = latest.borrow_mut();
-            if latest.get(&key).is_none_or(|it| it.earlier.len() < theirs.earlier.len()) {
-                latest.insert(key, theirs);
-            }
-        }
-        let Some(receipt) = receipt else { return Ok(()) };
+    let (operator, _turn) = session.operator(globals).await?;
+    let realignment = Realignment {
+        session: &session,
+        operator: &operator,
+        subnet,
+        backup_height: args.backup_height.map(Height),
+        accepted: args.accept.into_iter().map(TenantId).collect(),
+    };
+    let on_lined_up = |peer, receipt: Receipt| {
         let has_moved = receipt.verdict == Verdict::Replied(encode(&true));
         let state = if has_moved { "now line up" } else { "lined up already" };
         session.output.result(
             json!({ "subnet": subnet, "peer": peer, "moved": has_moved, "height": receipt.height }),
             format!("The streams with subnet {peer} {state}: {}.", certified(&receipt.certificate)),
         );
-        anyhow::Ok(())
     };
-    // One peer that is down does not keep the others waiting.
-    let with_peer = async |peer| if peer == subnet { Ok(()) } else { realign(peer).await };
-    let errors = session.on_subnets(None, with_peer).await;
-    // Rule `family.restored`. Any peer may have members that the restored subnet has forgotten.
-    if !errors.is_empty() {
-        session.output.remark(
-            "Families create no new names on the restored subnet until this has succeeded with every peer.",
-        );
-    } else if manager.end_restore().await? {
-        session.output.remark(format!("Families create new names on subnet {subnet} again."));
-    }
-    if errors.is_empty() {
-        name_outdated_families(&session, &operator, subnet, latest.take()).await?;
-    }
-    Ok(session.output.errors(errors))
-}
-
-/// Bug 3600. Only a tenant's owner can give a subnet a module or name a creator, so the operator is told whom to ask.
-async fn name_outdated_families(
-    session: &Session,
-    operator: &Client,
-    subnet: SubnetId,
-    latest: AllFamilies,
-) -> Result<()> {
-    let manager = |tenant| session.pool.manager(operator, subnet, tenant);
-    let restored = manager(TenantId::OPERATOR).families_of_tenants().await?;
-    for (key, theirs) in &latest {
-        let (tenant, name) = key;
-        let is_outdated = match restored.get(key) {
-            Some(ours) => !does_the_same(ours, theirs, subnet),
-            None => theirs.lives_on(subnet) || manager(*tenant).tenant().await?.is_some(),
-        };
-        if !is_outdated {
-            continue;
+    let Compared { findings, was_suspected } = match realignment.run(on_lined_up).await {
+        Ok(compared) => compared,
+        Err(errors) => {
+            session.output.remark(format!(
+                "A restored subnet stays closed until this has succeeded with every peer. If one is gone for good, the governors \
+                 can order that with `tess govern propose give-up PEER --subnet {subnet}`."
+            ));
+            return Ok(session.output.errors(errors));
         }
-        // Without these, `tess family` may take the creators from the restored copy.
-        let creators = match &theirs.creators[..] {
-            [] => " --no-creators".into(),
-            creators => String::from_iter(creators.iter().map(|cell| format!(" --creator {cell}"))),
-        };
-        let text = format!(
-            "Subnet {subnet} lacks the latest change to family {name:?} of tenant {tenant}, and may refuse its names. \
-             The tenant's owner must run `tess family SOURCE --name NAME{creators}` with that name and the source of module {}.",
-            theirs.module
-        );
-        let Family { module, creators, .. } = theirs;
-        let json = json!({ "subnet": subnet, "tenant": tenant, "outdated_family": name, "module": module, "creators": creators });
-        session.output.result(json, text);
+    };
+    if was_suspected {
+        session.output.remark(format!("Subnet {subnet} takes managing calls and creates new names again."));
     }
-    Ok(())
+    findings.iter().for_each(|finding| session.output.result(as_json(subnet, finding), finding));
+    if findings.is_empty() {
+        return Ok(Exit::Done);
+    }
+    session.output.remark(
+        "Run this again once those are mended, to open what is closed. If a tenant is meant to differ, add --accept TENANT.",
+    );
+    Ok(Exit::CertifiedNo)
 }
 
-/// Whether the subnet treats requests alike with either copy. One that is in no list only relays them, and needs no module.
-fn does_the_same(ours: &Family, theirs: &Family, subnet: SubnetId) -> bool {
-    ours.creators == theirs.creators
-        && (!theirs.lives_on(subnet) || ours.lives_on(subnet) && ours.module == theirs.module)
+fn as_json(subnet: SubnetId, Finding { tenant, peer, kind }: &Finding) -> Value {
+    let mut json = match kind {
+        Kind::Owners => json!({ "differs": "owners" }),
+        Kind::Recovery => json!({ "differs": "recovery" }),
+        Kind::PassPolicy => json!({ "differs": "pass_policy" }),
+        Kind::Suspension => json!({ "differs": "suspension" }),
+        Kind::Admission(name) => json!({ "differs": "admission", "family": name }),
+        Kind::Family(name, copies) => {
+            let (module, creators) = copies[1].as_ref().map(|it| (it.module, &it.creators)).unzip();
+            json!({ "differs": "family", "outdated_family": name, "module": module, "creators": creators })
+        }
+        Kind::TwoCells(member, cells) => {
+            let cells = cells.map(|cell| cell.to_string());
+            json!({ "differs": "member", "family": member.family, "name": member.name, "cells": cells })
+        }
+    };
+    (json["subnet"], json["tenant"], json["peer"]) = (json!(subnet), json!(tenant), json!(peer));
+    json
 }

@@ -3,7 +3,7 @@ use std::fmt::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use futures_util::future::{join_all, try_join, try_join_all};
+use futures_util::future::{join_all, try_join_all, try_join3};
 use serde_json::{Value, json};
 use tess_client::dispatch::Job;
 use tess_client::{ConnectionPool, Error, ListUnread, Options, Reading, Upstream};
@@ -14,6 +14,7 @@ use tess_node::describe_stop;
 use tess_protocol::api::{Evidence, Phase, Status};
 use tess_protocol::begin::FOUNDING_NONCE;
 use tess_protocol::introduction::joining_key;
+use tess_protocol::restore::Part;
 use tess_protocol::{
     Certificate, Height, Network, NodeId, NodeIndex, Subnet, SubnetId, TenantId, Time, decode, encode,
 };
@@ -142,12 +143,22 @@ fn trust_date(pool: &ConnectionPool, id: SubnetId) {
 async fn add_notices(session: &Session, id: SubnetId, finding: &mut Finding) -> Result<()> {
     let pool = limited_to(&session.pool, SECOND_TIMEOUT).allowing_any_age();
     let manager = pool.manager(&session.client, id, TenantId::OPERATOR);
-    let (suspended, suspects_restore) =
-        try_join(manager.suspended_tenants(), manager.suspects_restore()).await?;
+    let (suspended, suspects_restore, closed) =
+        try_join3(manager.suspended_tenants(), manager.suspects_restore(), manager.closed_parts()).await?;
     if suspects_restore {
-        finding.text += "\n  it may have been restored, and creates no new members; see RestoreSuspected in docs/operate/alerts.md";
+        finding.text += "\n  it may have been restored, and takes no managing calls and creates no members; see RestoreSuspected in docs/operate/alerts.md";
     }
     finding.json["suspects_restore"] = json!(suspects_restore);
+    let mut closed = Vec::from_iter(closed.keys().map(Part::tenant));
+    closed.sort_unstable();
+    closed.dedup();
+    for tenant in &closed {
+        write!(
+            finding.text,
+            "\n  tenant {tenant} is partly closed since a restore; run `tess realign {id}`"
+        )?;
+    }
+    finding.json["partly_closed"] = json!(closed);
     suspended.iter().try_for_each(|tenant| write!(finding.text, "\n  tenant {tenant} is suspended"))?;
     finding.json["suspended"] = json!(suspended);
     let (recoveries, now) = directory::recoveries(&pool, &session.client, id).await?;

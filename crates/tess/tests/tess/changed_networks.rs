@@ -117,6 +117,25 @@ async fn an_added_subnet_has_the_present_governors_and_gets_a_tenant_as_it_is_no
     assert_eq!(Some(arrived), record(0).await);
 }
 
+/// Bug 4021.
+#[tokio::test]
+async fn a_folder_that_never_knew_an_added_subnet_gives_it_back_to_a_restored_one() {
+    let site = Site::new(small(1)).await;
+    site.back_up("backup");
+    let _node = site.found_subnet();
+    site.enact("subnet new/subnet.json", &[".tess"]);
+    fs::rename(site.path("order.json"), site.path("first.json")).unwrap();
+    site.enact("width 2", &[".tess"]);
+    let newest = site.command("network-file").output().unwrap().stdout;
+    site.restore_the_first_subnet();
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
+    fs::write(site.path(".tess/network.json"), newest).unwrap();
+
+    site.expect("realign 0", 1, "the network file has subnet 1, which no subnet lists");
+    site.expect("govern submit first.json", 1, "Subnet 0 has taken order 1");
+    site.expect("realign 0", 0, "Subnet 0 had missed order 2");
+}
+
 /// Bugs 755, 830 and 1053.
 #[tokio::test]
 async fn a_user_who_has_not_heard_of_an_added_subnet_does_not_leave_it_out() {
@@ -334,6 +353,7 @@ async fn a_restored_subnet_gets_its_lost_orders_from_one_that_was_added_after_th
 
     site.expect("govern submit order.json", 0, "Subnet 0 had missed order 1");
 
+    site.expect("realign 0", 0, "");
     assert_eq!(site.json("admit 1 --subnet 0")["tenant"]["quotas"]["cells"], 50);
 }
 

@@ -102,6 +102,7 @@ async fn the_order_of_the_epoch_changes_nothing_when_it_comes_again_and_the_next
     start(&site, &ALL);
 
     site.expect("govern submit first.json", 3, "in this order's epoch or a later one already");
+    site.expect("realign 0", 0, "");
     site.run(activate);
 
     enter_epoch(&site, 2).await;
@@ -121,6 +122,7 @@ async fn a_backup_from_between_an_order_and_its_handover_leaves_no_change_pendin
     start(&site, &ALL);
 
     assert!(!site.expect("status", 0, "").contains("resharing"));
+    site.expect("realign 0", 0, "");
     enter_epoch(&site, 2).await;
     assert_eq!(site.add(1), 1);
 }

@@ -344,9 +344,13 @@ async fn a_proof_that_is_known_to_be_stale_does_not_show_that_a_member_is_absent
     let site = Site::with_counter(options()).await;
     site.expect("family probe.wasm --name lot --creator counter", 0, "");
     let member = catalog::Member { family: "lot".into(), name: "clock".into() };
-    let rows =
-        [catalog::Family::key(OWNER.tenant, "lot"), member.key(OWNER.tenant), keys::suspected_restore()]
-            .map(KeyRange::only);
+    let rows = [
+        catalog::Family::key(OWNER.tenant, "lot"),
+        member.key(OWNER.tenant),
+        keys::suspected_restore(),
+        restore::Part::Family(OWNER.tenant, "lot".into()).key(),
+    ]
+    .map(KeyRange::only);
     let liar =
         Liar { identities: None, ..Liar::keeping(&site, SUBNET, seen(&site, &site), rows.to_vec()).await };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -57,6 +57,8 @@ async fn shares_for_an_order_that_a_restore_has_undone_block_no_activation() {
     site.suffer(&[0, 1, 2, 3], Fault::Start);
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 
+    site.forget_heights();
+    site.expect("realign 0", 0, "");
     site.draft("members --subnet 0", &[]);
     let refusal = site.expect("govern sign order.json", 1, "--instead-of");
     let undone = refusal.split_whitespace().last().unwrap();
@@ -152,6 +154,7 @@ async fn a_refused_refresh_leaves_neither_a_proof_nor_a_mark() {
     site.suffer(&[0, 1, 2, 3], Fault::Start);
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
     fs::remove_dir_all(site.path(".tess/client")).unwrap();
+    site.expect("realign 0", 0, "");
     enter_epoch(&site, 1).await;
     let names =
         || BTreeSet::from_iter(fs::read_dir(site.path("nightly")).unwrap().map(|it| it.unwrap().file_name()));
@@ -288,6 +291,9 @@ async fn mix_backups_and_losses(seed: u8) {
                 "{backed_up} were backed up, and {restored} are left"
             );
             sum = restored;
+        }
+        if let RestoreAll | RestoreBesideSurvivor = step {
+            site.expect("realign 0", 0, "");
         }
     }
     assert_eq!(site.add(0), sum);

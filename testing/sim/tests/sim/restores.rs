@@ -65,7 +65,12 @@ fn cross(sim: &mut Sim, from: CellId, to: CellId, calls: usize) -> Vec<Ticket<Re
 /// Returns whether the streams moved.
 pub(crate) fn realign(sim: &mut Sim) -> bool {
     let (operator, manager) = (sim.operator(), CellId::manager(RESTORED, TenantId::OPERATOR));
-    let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head: None });
+    let call = sim.begin_call(
+        &operator,
+        manager,
+        REALIGN,
+        &Realign { peer: OTHER, head: None, backup_height: None },
+    );
     let Verdict::Replied(question) = sim.wait(&call).verdict else { panic!("no question was asked") };
     let (peers, question) =
         (CellId { subnet: OTHER, ..manager }, decode::<(u64, Vec<(u8, u64)>)>(&question).unwrap());
@@ -74,7 +79,8 @@ pub(crate) fn realign(sim: &mut Sim) -> bool {
     let read = sim.begin_read(&operator, OTHER, vec![KeyRange::only(keys::realign_answer(RESTORED))]);
     let Reading { certificate, witness, .. } = sim.wait(&read);
     let head = Some(Proof { certificate, witness });
-    let call = sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head });
+    let call =
+        sim.begin_call(&operator, manager, REALIGN, &Realign { peer: OTHER, head, backup_height: None });
     match sim.wait(&call).verdict {
         Verdict::Replied(has_moved) => decode(&has_moved).unwrap(),
         other => panic!("{other:?}"),

@@ -95,6 +95,14 @@ enum Proposal {
         #[arg(long)]
         subnet: Option<u16>,
     },
+    /// Governors: let `tess realign` do without a subnet that is gone for good
+    GiveUp {
+        /// The subnet that is gone
+        peer: u16,
+        /// The subnet that was restored
+        #[arg(long)]
+        subnet: u16,
+    },
     /// A tenant's owners: replace the owners, and the key that may deploy alone
     Owners(HandOver),
     /// A tenant's owners: create or upgrade one cell, as `tess deploy` does
@@ -192,6 +200,7 @@ impl Proposal {
             Self::CancelChange { subnet } => {
                 Action::NextEpoch { only_on: subnet.map(SubnetId), change: None }
             }
+            Self::GiveUp { peer, subnet } => manage(Some(subnet), [Task::GiveUpOn(SubnetId(peer))]),
             Self::Deploy(args) => deployment(session, &args).await?,
             Self::Family(args) => {
                 let family::Plan { release, name, family, .. } = args.plan(session).await?;

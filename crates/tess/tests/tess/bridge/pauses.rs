@@ -116,6 +116,7 @@ async fn a_pause_outlasts_a_restore_holds_up_an_acknowledgement_and_stays_behind
     hook.next().answer(200);
     shop.site.expect("call shop place bob 1 --timeout 3", 4, "send it again later");
     assert_eq!(shop.read("shop/orders/1"), "Unpaid");
+    shop.site.expect("realign 0", 0, "");
     shop.site.json("pause shop --end");
     shop.settle().await;
     assert!(hook.0.try_recv().is_err());

@@ -44,7 +44,7 @@ impl Chain {
         self.shop.site.restore(&[0], "safe");
         self.shop.site.suffer(&[0], Fault::Start);
         fs::remove_dir_all(self.shop.site.path(".tess/client")).unwrap();
-        self.shop.site.expect("realign 0", 0, "Families create new names on subnet 0 again");
+        self.shop.site.expect("realign 0", 0, "Subnet 0 takes managing calls and creates new names again");
     }
 
     fn deploy(&self, name: &str) -> Value {
@@ -137,6 +137,7 @@ async fn each_cell_of_one_name_has_its_own_keys_and_one_that_may_be_either_posts
     site.restore(&[0], "safe");
     site.suffer(&[0], Fault::Start);
     fs::remove_dir_all(site.path(&format!(".tess/client/{}", site.cluster.network().id))).unwrap();
+    site.expect("realign 0", 0, "");
     chain.deploy("south");
     let either = chain.deploy("north");
     chain.charge_ann("north");
@@ -195,10 +196,10 @@ async fn members_on_an_added_subnet_keep_their_names_and_keys_through_a_restore_
     let mut again = Leashed(again.stdout(std::process::Stdio::piped()).spawn().unwrap());
     let waits = async || site.run("logs shop").1.find("must run `tess realign`");
     eventually("the request waits", waits).await;
-    site.expect("realign 0", 3, "until this has succeeded with every peer");
+    site.expect("delete 0.1.1 --confirm 0.1.1", 3, "must first run `tess realign`");
     site.expect("govern submit order.json", 0, "Subnet 0 has taken order 1");
     site.expect("export all.export --while-running", 1, "the latest subnets of family `branch`");
-    site.expect("realign 0", 0, "Families create new names on subnet 0 again");
+    site.expect("realign 0", 0, "Subnet 0 takes managing calls and creates new names again");
 
     assert_eq!(
         serde_json::from_reader::<_, Value>(again.0.stdout.take().unwrap()).unwrap()["value"]["cell"],
@@ -254,8 +255,8 @@ async fn a_subnet_that_is_restored_from_before_a_family_came_names_the_command_t
     };
     eventually("the gauge rises", async || (gauges() == [0, 1]).then_some(())).await;
 
-    let said = site.expect("realign 1", 0, r#"lacks the latest change to family "branch" of tenant 1"#);
-    assert!(said.contains(r#"family "annex""#) && !said.contains("unchanged"), "{said}");
+    let said = site.expect("realign 1", 3, r#"Family "branch" of tenant 1 differs on subnet 0"#);
+    assert!(said.contains(r#"Family "annex""#) && !said.contains("unchanged"), "{said}");
     eventually("the gauge falls", async || (gauges() == [0, 0]).then_some(())).await;
     assert!(!site.expect("status", 0, "").contains("RestoreSuspected"));
     assert_ne!(site.run("call shop open south").0, 0);
@@ -266,8 +267,8 @@ async fn a_subnet_that_is_restored_from_before_a_family_came_names_the_command_t
         let command = line.split('`').nth(1).unwrap().strip_prefix("tess ").unwrap();
         site.json(&command.replace("SOURCE", "chain.wasm").replace("NAME", name));
     }
+    assert!(!site.expect("realign 1", 0, "").contains("differs"));
     assert_eq!(chain.open("south"), south);
-    assert!(!site.expect("realign 1", 0, "").contains("lacks"));
 }
 
 /// Rule `restore.suspected`. No step of the operator's is needed.

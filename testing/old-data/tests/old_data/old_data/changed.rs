@@ -33,15 +33,15 @@ async fn assert_whole(files: &Unpacked, cluster: &Cluster, is_restored: bool) {
         rows.retain(|(key, _)| !key.starts_with(&keys::outcomes()) && !key.starts_with(&nonces));
     }
     assert_every_node_serves_the_old_rows(&pool, &expected).await;
+    if is_restored {
+        tess.run("realign 0").unwrap();
+    }
     assert_conversion_ends(files, &pool).await;
 
     let importer = pool.manager(&Client::new(key(OWNER)), FIRST.subnet, IMPORTING);
     assert_eq!(importer.import().await.unwrap().unwrap().parts, 1);
     importer.abandon_import().await.unwrap();
     assert!(tess.run("call lot/clock bid 7").unwrap_err().to_string().contains("TooLow"));
-    if is_restored {
-        tess.run("realign 0").unwrap();
-    }
     tess.run("call lots open \"vase\"").unwrap();
     tess.order("passes waive", &["network/user.key", TWO_GOVERNORS[1]]).unwrap();
     assert!(tess.order("width 1", &TWO_GOVERNORS[..1]).is_err(), "one governor of three was obeyed");
@@ -151,6 +151,8 @@ async fn a_backup_of_version_15_restores_a_subnet_whose_member_this_release_has_
     cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
     let pool =
         ConnectionPool::new(cluster.network().clone(), Default::default()).unwrap().with_timeout(TIMEOUT);
+    fs::remove_dir_all(files.path("network/client")).unwrap();
+    tess.run("realign 0").unwrap();
     assert_conversion_ends(&files, &pool).await;
     files.assert_count_becomes(42);
 }

@@ -103,10 +103,13 @@ impl Upgraded {
         );
     }
 
-    async fn assert_whole(&self) {
+    async fn assert_whole(&self, is_restored: bool) {
         // The early calls have only seconds of running time left.
         self.assert_replied(&self.expected.missing_calls).await;
         assert_every_node_serves_the_old_rows(&self.pool, &self.expected).await;
+        for subnet in self.cluster.network().subnet_ids().filter(|_| is_restored) {
+            realign(&self.files, subnet);
+        }
         self.release_held_work().await;
         self.assert_all_ran_once_and_in_order().await;
         self.assert_replied(&self.expected.unanswered_calls).await;
@@ -126,9 +129,15 @@ impl Upgraded {
     }
 }
 
+/// The recorded networks have a family, a suspension and a pass policy that are each on one subnet only.
+fn realign(files: &Unpacked, subnet: SubnetId) {
+    run(&mut files.tess(&format!("realign {subnet} --accept 1 --accept {SUSPENDED} --accept {GUARDED}")))
+        .unwrap();
+}
+
 async fn take_over(version: u16) {
     let network = Upgraded::start(Unpacked::new(&format!("network-{version}")));
-    network.assert_whole().await;
+    network.assert_whole(false).await;
 
     // Unless a checkpoint has been written since, the nodes migrate the old one again and replay their new logs on it.
     network.suffer(0..4, &[Fault::Kill, Fault::Start]);
@@ -148,7 +157,7 @@ async fn restore(version: u16) {
         run(&mut files.tess(&words)).unwrap();
     }
     let network = Upgraded::start(files);
-    network.assert_whole().await;
+    network.assert_whole(true).await;
     network.suffer(0..4, &[Fault::Kill, Fault::Start]);
     network.assert_all_ran_once_and_in_order().await;
 }
@@ -181,6 +190,7 @@ async fn nodes_restored_from_version_13_wait_for_a_silent_survivor_that_has_upgr
 
     suffer(&nodes, Fault::Start);
     cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+    realign(&files, SubnetId(0));
     assert!(run(&mut files.tess("admit 99 --subnet 0")).unwrap().contains("Tenant 99, late,"));
     assert!(nodes.iter().all(|node| cluster.metrics(*node).unwrap()["tess_folders_set_aside"] == 0));
 }

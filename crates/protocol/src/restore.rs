@@ -1,0 +1,93 @@
+//! What a restored subnet records while it is compared with its peers, and what it keeps closed afterwards.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tess_crypto::{Hash, PublicKey};
+
+use crate::directory::{DIRECTORY, Signers};
+use crate::{SubnetId, TenantId, encode};
+
+/// A method of the operator's manager. Takes a [`Part`], and the [`Difference`] for which to close it, or `None` to open it.
+pub const SET_CLOSED: &str = "set_closed";
+/// A method of the operator's manager. Takes a [`TenantId`] and another subnet's [`crate::Proof`] of [`FormerOwners::keys`], and gives
+/// the tenant to the owners that its present ones have handed it to there.
+pub const LEARN_OWNERS: &str = "learn_owners";
+/// A method of the operator's manager. Takes a [`TenantId`], a [`crate::catalog::Member`] and another subnet's [`crate::Proof`] that it
+/// has that member. This subnet then forgets that it has deleted one of that name, and so passes the name on.
+pub const LEARN_MEMBER: &str = "learn_member";
+
+/// The certified words with which a manager ends a call that has waited for a suspicion in vain.
+pub const AWAITS_REALIGN: &str = "this subnet may have been restored from a backup. \
+                                  If it was, its operator must first run `tess realign`";
+
+/// The certified words with which `realign` asks for [`crate::manager::Realign::backup_height`].
+pub const FORGOTTEN_RUNS: &str = "the peer no longer knows whether it has taken some of this subnet's messages. \
+                                  Give `tess realign` the backup's height, which `tess verify` shows, with --backup-height";
+
+/// Something of a tenant's that can be closed by itself.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Part {
+    /// The tenant's manager takes only vetoes and orders, and carries out no order's tasks.
+    Owners(TenantId),
+    /// The tenant's recovery cannot be completed.
+    Recovery(TenantId),
+    /// The family creates and deletes no member.
+    Family(TenantId, String),
+}
+
+/// The row of a [`Part`] that is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Difference {
+    /// This subnet's copy may be out of date.
+    Copies,
+    /// A name of the family may lead to two cells, so no request for a member is answered.
+    Names,
+}
+
+impl Part {
+    pub const PREFIX: [u8; 2] = [DIRECTORY, 20];
+
+    pub fn key(&self) -> Vec<u8> {
+        [&Self::PREFIX[..], &encode(self)].concat()
+    }
+
+    pub fn tenant(&self) -> TenantId {
+        let (Self::Owners(tenant) | Self::Recovery(tenant) | Self::Family(tenant, _)) = self;
+        *tenant
+    }
+}
+
+/// Why `end_restore` need not wait for a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Consulted {
+    /// It has answered a question of `realign`.
+    Answered,
+    /// The governors have ordered this subnet to do without it. That holds until it answers.
+    GivenUp,
+}
+
+impl Consulted {
+    pub const PREFIX: [u8; 2] = [DIRECTORY, 21];
+
+    pub fn key(peer: SubnetId) -> Vec<u8> {
+        [Self::PREFIX, peer.0.to_be_bytes()].concat()
+    }
+}
+
+/// The keys that have handed a tenant over. Each handover leaves such a row, under the count of those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FormerOwners(Hash);
+
+impl FormerOwners {
+    pub fn of(signers: &Signers, delegate: PublicKey) -> Self {
+        Self(Hash::of(&encode(&(signers, delegate))))
+    }
+
+    pub fn key(tenant: TenantId, handovers: u32) -> Vec<u8> {
+        [&[DIRECTORY, 22][..], &tenant.0.to_be_bytes(), &handovers.to_be_bytes()].concat()
+    }
+
+    /// That row, and those of the tenant's present delegate and owners.
+    pub fn keys(tenant: TenantId, handovers: u32) -> [Vec<u8>; 3] {
+        [Self::key(tenant, handovers), crate::keys::tenant(tenant), crate::directory::Ownership::key(tenant)]
+    }
+}

@@ -1,0 +1,129 @@
+//! `tess realign` keeps closed what differs after a restore, and each way out that it names works.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use tess_cluster::{Fault, Options};
+use tess_protocol::SubnetId;
+
+use crate::net::{TIMEOUT, node};
+use crate::site::{Site, options};
+
+/// Two subnets of one node. The cell `lots`, on the first, may create members of the family `lot` there.
+async fn auction() -> Site {
+    let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
+    for cell in ["lots", "lot"] {
+        let source = format!("{}/../../testing/cells/{cell}", env!("CARGO_MANIFEST_DIR"));
+        fs::write(site.path(&format!("{cell}.wasm")), tess_build::build_cell_once(source).unwrap()).unwrap();
+    }
+    site.json("deploy lots.wasm");
+    site.json("family lot.wasm --subnets 0 --creator lots");
+    site
+}
+
+impl Site {
+    fn open_lot(&self, name: &str) -> Value {
+        self.json(&format!("call lots open {name}"))["value"]["cell"].take()
+    }
+
+    fn start_the_first_subnet(&self) {
+        self.suffer(&[0], Fault::Start);
+        self.forget_heights();
+    }
+
+    fn go_back(&self) {
+        self.restore(&[0], "safe");
+        self.start_the_first_subnet();
+    }
+}
+
+fn id(cell: &Value) -> String {
+    format!("{}.{}.{}", cell["subnet"], cell["tenant"], cell["number"])
+}
+
+/// Bug 4003.
+#[tokio::test]
+async fn a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted() {
+    let site = auction().await;
+    let (data, copy) = (site.cluster.folder().data(node(0)), site.path("copy"));
+    site.suffer(&[0], Fault::Kill);
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    site.suffer(&[0], Fault::Start);
+    site.json("family lot.wasm --subnets 1");
+    let first = id(&site.open_lot("vase"));
+    site.json("call lot/vase bid 500");
+    site.suffer(&[0], Fault::Kill);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap();
+    site.start_the_first_subnet();
+    let second = id(&site.open_lot("vase"));
+
+    site.expect("read lot/vase best", 1, "both have that name");
+    site.expect("realign 0", 3, &format!(r#"Cells {second} and {first} are both member "vase""#));
+    site.expect("call lots open clock", 3, "NotOpened");
+    site.expect("status", 0, "tenant 1 is partly closed");
+    site.json(&format!("delete {second} --confirm {second}"));
+    site.expect("realign 0", 0, "");
+
+    site.expect("read lot/vase best", 0, "500");
+    site.expect("call lots open vase", 3, "Taken");
+}
+
+/// Bugs 4019 and 3600.
+#[tokio::test]
+async fn a_family_that_was_deleted_or_set_up_anew_is_closed_until_its_owner_has_mended_it() {
+    let site = auction().await;
+    site.json("family lot.wasm --name gone --subnets 0 --creator lots");
+    site.back_up("safe");
+    ["lot", "gone"].iter().for_each(|name| _ = site.json(&format!("delete --family {name}")));
+    site.json("family lot.wasm --subnets 1 --creator lots");
+    site.open_lot("vase");
+    site.go_back();
+
+    let said = site.expect("realign 0", 3, r#"Family "lot" of tenant 1 differs on subnet 1"#);
+    assert!(said.contains(r#"Family "gone" of tenant 1 is missing on subnet 1"#), "{said}");
+    site.expect("call lots open vase", 3, "NotOpened");
+    site.expect("family lot.wasm --name gone", 1, "name the cells that may create");
+    site.json("family lot.wasm");
+    site.json("delete --family gone");
+    site.expect("realign 0", 0, "");
+
+    site.expect("call lots open vase", 3, "Taken");
+}
+
+#[tokio::test]
+async fn a_retired_key_manages_nothing_and_the_present_owner_gets_the_tenant_back() {
+    let site = auction().await;
+    site.back_up("safe");
+    let heir = site.party("heir", "whoami", "key");
+    site.enact(&format!("owners {heir}"), &[".tess", "heir"]);
+    site.expect("passes require --dir heir", 0, "");
+    site.go_back();
+    fs::remove_dir_all(site.path("heir/client")).unwrap();
+
+    site.expect("delete 0.1.1 --confirm 0.1.1", 3, "its operator must first run `tess realign`");
+    let said = site.expect("realign 0", 3, "Tenant 1 has another pass policy on subnet 1");
+
+    assert!(said.contains("Tenant 1 now has the owners that it has on subnet 1"), "{said}");
+    site.expect("delete 0.1.1 --confirm 0.1.1", 1, "is not the owner");
+    site.expect("realign 0 --accept 1", 0, "");
+    site.expect("passes require --dir heir", 0, "");
+    site.expect("realign 0", 0, "");
+}
+
+#[tokio::test]
+async fn the_governors_can_give_up_on_a_peer_that_is_gone() {
+    let site = auction().await;
+    site.back_up("safe");
+    site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), Fault::Kill).unwrap();
+    site.go_back();
+    site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
+
+    site.expect("realign 0 --timeout 3", 1, "`tess govern propose give-up PEER --subnet 0`");
+    site.draft("give-up 1 --subnet 0", &[".tess"]);
+    site.expect("govern submit order.json --timeout 3", 1, "Subnet 0 has taken order 1");
+
+    site.expect("realign 0", 0, "the governors have given up on it");
+    assert_eq!(site.open_lot("vase")["subnet"], 0);
+    site.json("delete 0.1.1 --confirm 0.1.1");
+}
