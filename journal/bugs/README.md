@@ -724,3 +724,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4021 | [a restored subnet could not take back an added one, except from a folder that knew it](bug-4021-a-restored-subnet-could-not-take-back-an-added-one.md) |
 | 4022 | [`tess realign` had a message run twice, once the peer had forgotten its run](bug-4022-realign-guessed-after-many-pauses.md) |
 | 4033 | [with two restored subnets, `tess realign` believed whichever peer answered first](bug-4033-realign-believed-the-quicker-peer.md) |
+| 4200 | [a restored subnet certified a reply to a call that it had never taken](bug-4200-a-verdict-on-a-lost-call.md) |
+| 4201 | [a restore of one subnet gave calls on another a second verdict](bug-4201-two-verdicts-on-a-sound-subnet.md) |
+| 4202 | [an answer from the lost time made a deleted cell drop the answer to a new call](bug-4202-a-lost-answer-ended-a-new-wait.md) |

@@ -8,6 +8,7 @@ use tess_protocol::{CallId, CellId, Failure, SignedCall, TenantId, TypeDigest, V
 
 use crate::bounds::RETURN_STACK_STEPS_MAX;
 use crate::prefetch::{prefetch_bytes, prefetch_value};
+use crate::streams::open_calls::Ticket;
 use crate::{AnswerType, TypedName};
 
 /// Of a handler. A short one needs no memory of its own.
@@ -126,34 +127,48 @@ pub struct ReturnStack {
     pub follows_an_answer: bool,
     /// Rule `messages.ids`. An earlier step has done something after which the client's call cannot name a payment.
     pub makes_no_ids: bool,
+    /// Rule `messages.open`. That of the step which has just been answered, until the answer has reached its subnet.
+    pub(crate) answered: Option<Ticket>,
 }
 
 /// The flags share the byte that says whether there is a client, so messages from before there were flags are still read.
 const HAS_CLIENT: u8 = 1;
 const FOLLOWS_AN_ANSWER: u8 = 2;
 const MAKES_NO_IDS: u8 = 4;
+/// An `Option` of a ticket follows for each step.
+const HAS_TICKETS: u8 = 8;
+const HAS_ANSWERED: u8 = 16;
 
 impl BorshSerialize for ReturnStack {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        let has_tickets = self.steps.iter().any(|step| step.ticket.is_some());
         let flags = flag(self.client.is_some(), HAS_CLIENT)
             | flag(self.follows_an_answer, FOLLOWS_AN_ANSWER)
-            | flag(self.makes_no_ids, MAKES_NO_IDS);
+            | flag(self.makes_no_ids, MAKES_NO_IDS)
+            | flag(has_tickets, HAS_TICKETS)
+            | flag(self.answered.is_some(), HAS_ANSWERED);
         (&self.steps, flags).serialize(writer)?;
-        self.client.iter().try_for_each(|receipt| receipt.serialize(writer))
+        self.client.iter().try_for_each(|receipt| receipt.serialize(writer))?;
+        self.steps.iter().filter(|_| has_tickets).try_for_each(|step| step.ticket.serialize(writer))?;
+        self.answered.iter().try_for_each(|ticket| ticket.serialize(writer))
     }
 }
 
 impl BorshDeserialize for ReturnStack {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (steps, flags): (_, u8) = BorshDeserialize::deserialize_reader(reader)?;
-        if flags & !(HAS_CLIENT | FOLLOWS_AN_ANSWER | MAKES_NO_IDS) != 0 {
+        let (mut steps, flags): (Vec<Step>, u8) = BorshDeserialize::deserialize_reader(reader)?;
+        if flags & !(HAS_CLIENT | FOLLOWS_AN_ANSWER | MAKES_NO_IDS | HAS_TICKETS | HAS_ANSWERED) != 0 {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let client = (flags & HAS_CLIENT != 0).then(|| Receipt::deserialize_reader(reader)).transpose()?;
+        for step in steps.iter_mut().filter(|_| flags & HAS_TICKETS != 0) {
+            step.ticket = BorshDeserialize::deserialize_reader(reader)?;
+        }
         Ok(Self {
             steps,
             client,
+            answered: (flags & HAS_ANSWERED != 0).then(|| Ticket::deserialize_reader(reader)).transpose()?,
             follows_an_answer: flags & FOLLOWS_AN_ANSWER != 0,
             makes_no_ids: flags & MAKES_NO_IDS != 0,
         })
@@ -211,6 +226,9 @@ pub(crate) struct Step {
     pub(crate) cell: CellId,
     pub(crate) handler: TypedName,
     pub(crate) context: Vec<u8>,
+    /// Rule `messages.open`. Present if the call has left the cell's subnet. The return stack encodes it.
+    #[borsh(skip)]
+    pub(crate) ticket: Option<Ticket>,
 }
 
 /// A client's call that has taken its nonce.

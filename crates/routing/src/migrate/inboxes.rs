@@ -95,7 +95,7 @@ mod tests {
     const RIVAL: CellId = CellId { tenant: TenantId(2), ..FRONT };
 
     fn call(from: CellId, origin: CellId, tag: u8) -> Message {
-        let steps = vec![Step { cell: origin, handler: "".into(), context: Vec::new() }];
+        let steps = vec![Step { cell: origin, handler: "".into(), context: Vec::new(), ticket: None }];
         let body = Body::Call { from, method: "run".into(), args: vec![tag] };
         Message { to: FRONT, body, return_stack: ReturnStack { steps, ..ReturnStack::default() } }
     }

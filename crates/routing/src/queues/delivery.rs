@@ -38,7 +38,7 @@ impl BlockContext {
         }
         self.charge(from.tenant, self.cross_tenant_fee(handle, to));
         return_stack.steps.reserve_exact(1);
-        return_stack.steps.push(Step { cell: from, handler, context });
+        return_stack.steps.push(Step { cell: from, handler, context, ticket: None });
         self.send(from.tenant, Message { to, body: Body::Call { from, method, args }, return_stack });
     }
 
@@ -83,7 +83,7 @@ impl BlockContext {
     }
 
     /// Returns how many bytes went into a stream.
-    pub(crate) fn route(&mut self, message: Message) -> u64 {
+    pub(crate) fn route(&mut self, mut message: Message) -> u64 {
         let subnet = self.router.destination(message.to.subnet);
         if let Some(group) = &mut self.group
             && let Some(outbox) = group.outbox_for(message.to)
@@ -101,6 +101,7 @@ impl BlockContext {
             }
             return 0;
         }
+        self.open_call(subnet, &mut message);
         self.enter_lane(subnet, &message)
     }
 
@@ -166,8 +167,9 @@ impl BlockContext {
 }
 
 impl Step {
-    fn answered(self, from: CellId, answer: Answer, return_stack: ReturnStack) -> Message {
-        let Self { cell, handler, context } = self;
+    fn answered(self, from: CellId, answer: Answer, mut return_stack: ReturnStack) -> Message {
+        let Self { cell, handler, context, ticket } = self;
+        return_stack.answered = ticket;
         Message { to: cell, body: Body::Answer { from, handler, context, answer }, return_stack }
     }
 }

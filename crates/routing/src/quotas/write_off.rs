@@ -1,6 +1,6 @@
 //! **`realign.write-off`.** After a restore, the calls that are in flight cease to count against quotas.
 //!
-//! Calls are only counted, so nothing says which ones the restore has lost. A lost chain holds a place at each cell of its return
+//! A cell's calls are only counted, so nothing says which ones the restore has lost. A lost chain holds a place at each cell of its return
 //! stack, on any subnet. So all are written off, everywhere. Their cells still await them, since most will be answered.
 //!
 //! The write-off begins once `realign` has moved a stream, and reaches each subnet as the streams' heads

@@ -267,6 +267,11 @@ pub(crate) fn lane_queues(peer: SubnetId) -> Vec<u8> {
     of_lanes(peer, 2)
 }
 
+/// Under it, [`numbered`] by their blocks, are the calls to the peer that have had no answer (rule `messages.open`).
+pub fn open_calls(peer: SubnetId) -> Vec<u8> {
+    of_lanes(peer, 3)
+}
+
 /// Under it, [`numbered`] from 0, are the parts of a long row after the first. No such prefix begins another.
 fn rest_of(key: &[u8]) -> Vec<u8> {
     encode(&(PRIVATE, RESTS, key))

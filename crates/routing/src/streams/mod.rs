@@ -12,6 +12,7 @@
 pub(crate) mod certified_slice;
 pub(crate) mod lanes;
 pub(crate) mod liveness;
+pub(crate) mod open_calls;
 pub(crate) mod origins;
 pub(crate) mod outbox;
 pub(crate) mod realign;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 
 use tess_protocol::SubnetId;
 
+use self::open_calls::OpenCalls;
 use self::origins::Stamper;
 use self::outbox::{Intake, Outbox};
 
@@ -31,6 +33,7 @@ pub(crate) struct Streams {
     pub(crate) outboxes: BTreeMap<SubnetId, Outbox>,
     /// Of each stream that it took from.
     pub(crate) intakes: BTreeMap<SubnetId, Intake>,
+    pub(crate) open_calls: OpenCalls,
     pub(crate) stamper: Stamper,
     pub(crate) undecodable: Vec<(SubnetId, u64)>,
     pub(crate) out_of_line: Vec<SubnetId>,

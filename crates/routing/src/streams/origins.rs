@@ -99,6 +99,10 @@ impl Stamper {
         Self { seed, maker: block.maker, height: block.height, incarnation: Incarnation::of(block) }
     }
 
+    pub(crate) fn seed(self) -> u64 {
+        self.seed
+    }
+
     /// For the block's slice of this index among those for one peer.
     pub(crate) fn stamp(self, state: &mut State, index: u64) -> (Stamp, Origin) {
         // An epoch's first block has no incarnation, so it is a run by itself.

@@ -135,6 +135,7 @@ impl BlockContext {
                     (intake.bytes, intake.slices) = (intake.bytes + slice.len() as u64, intake.slices + 1);
                     intake.left = contents.head.sent.saturating_sub(head.received);
                 }
+                messages.retain_mut(|message| self.close_call(source, message));
                 self.deliver_all(&mut messages);
             }
         }
@@ -159,6 +160,7 @@ impl BlockContext {
 
     pub(crate) fn close_streams(&mut self) {
         self.drain_lanes();
+        self.save_open_calls();
         let outage = self.router.own_outage();
         for (peer, outbox) in std::mem::take(&mut self.streams.outboxes) {
             let head = self.router.streams.entry(peer).or_default();
