@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tess_client::{CancelOnDrop, CancelToken};
 use tess_crypto::Signature;
 use tess_protocol::api::{Rejection, Request, Response, Tag};
+use tess_protocol::time_proof::TimeProof;
 use tess_protocol::{CallId, Proof, SubnetId};
 use tess_server::SessionId;
 
@@ -53,6 +54,8 @@ pub(crate) struct Session {
     /// The subnet of those requests that name none.
     pub(crate) subnet: SubnetId,
     pub(crate) used: Used,
+    /// How many of its requests for the time wait, which take no permits.
+    pub(crate) salts: usize,
     /// The calls that have gone upstream and have no last verdict yet.
     pub(crate) calls: Map<CallId, Relayed>,
     pub(crate) cancel: CancelOnDrop,
@@ -102,6 +105,12 @@ impl Clients {
     pub(crate) fn respond(&self, session: SessionId, response: Response) {
         self.interceptor.response(session, &response);
         self.outboxes.respond(session, response);
+    }
+
+    /// Answers a request for the time that has been counted in [`Session::salts`].
+    pub(crate) fn tell_time(&mut self, session: SessionId, tag: Tag, time: Result<TimeProof, Rejection>) {
+        self.sessions.entry(session).and_modify(|it| it.salts -= 1);
+        self.respond(session, Response::Time(tag, time));
     }
 
     pub(crate) fn has_room(&self, session: SessionId) -> bool {

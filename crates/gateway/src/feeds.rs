@@ -235,7 +235,7 @@ mod tests {
 
     impl Fixture {
         fn new() -> Self {
-            Self(Feeds::new(Sizes::new(&crate::Config::new("", ""), 1, 0)), BTreeMap::new())
+            Self(Feeds::new(Sizes::new(&crate::Config::new("", ""), 1, 0).unwrap()), BTreeMap::new())
         }
 
         /// Subscribes an address to a feed, which then brings `updates` proofs of `bytes`.

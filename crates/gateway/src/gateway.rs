@@ -172,7 +172,7 @@ impl Gateway {
         let Clients { sessions, outboxes, .. } = &state.clients;
         sessions
             .iter()
-            .filter(|(_, session)| session.used.get() == 0)
+            .filter(|(_, session)| session.used.get() == 0 && session.salts == 0)
             .for_each(|(id, _)| outboxes.close(*id, reason));
         outboxes.flush(clock::now());
         !sessions.is_empty()
@@ -417,9 +417,10 @@ impl State {
         salt: Hash,
     ) -> Result<(), Rejection> {
         self.check_serves(subnet)?;
+        self.clients.sessions.entry(session).and_modify(|it| it.salts += 1);
         for (session, tag) in self.salts[usize::from(subnet.0)].push((session, tag), salt) {
             self.clients.counters.overloaded += 1;
-            self.clients.respond(session, Response::Time(tag, Err(Rejection::Overloaded)));
+            self.clients.tell_time(session, tag, Err(Rejection::Overloaded));
         }
         Ok(())
     }
@@ -578,7 +579,7 @@ impl State {
                 self.reads.cache.note_outcome(outcome.session.origin, header.subnet, header.height);
                 self.calls.push_outcome(outcome)
             }
-            Event::Time(gathered, answer) => gathered.answer(answer, &self.clients),
+            Event::Time(gathered, answer) => gathered.answer(answer, &mut self.clients),
             Event::SubnetListsRead(reading, is_complete) => {
                 let is_absent = |subnet| is_complete && self.upstream.network().subnet(subnet).is_none();
                 self.unknown_subnets.answer(reading, is_absent, &self.clients)

@@ -77,11 +77,11 @@ fn run_logged(args: &Args, config: &Config, interceptor: impl Interceptor) -> Re
     let files = usize::try_from(raise_open_files()).unwrap_or(usize::MAX);
     let files = files.saturating_sub(SPARE_FILES + upstream_sockets);
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let mut sizes = Sizes::new(config, cores, files);
+    let mut sizes = Sizes::new(config, cores, files)?;
     reserve_files(sizes.connections.min(files));
 
     let threads = Threads::start(&args.config, config, sizes);
-    sizes.threads = threads.count();
+    sizes.share_among(threads.count());
     let pacer = threads.pacer.clone();
     let process = Process { config, network, sizes, threads };
     pacer.runtime()?.block_on(process.operate(args.supervised, Rc::new(interceptor)))
@@ -184,6 +184,9 @@ impl Admin {
             "/livez" => {
                 self.gateway.ask_threads().await;
                 text(StatusCode::OK, "alive\n")
+            }
+            "/readyz" if !self.acceptor.has_a_thread() => {
+                text(StatusCode::SERVICE_UNAVAILABLE, "no worker runs\n")
             }
             "/readyz" if self.gateway.is_ready() => text(StatusCode::OK, "serving\n"),
             "/readyz" => text(StatusCode::SERVICE_UNAVAILABLE, "stopping, or no subnet shows new heights\n"),

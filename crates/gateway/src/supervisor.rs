@@ -20,7 +20,7 @@ use crate::sizes::Sizes;
 use crate::worker::{Orders, Process, Sockets, exchange};
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
-/// The gateway gives up when so many processes in a row never ran.
+/// The gateway does not start if one of its workers fails so often before it has ever run.
 const FAILED_STARTS_MAX: u32 = 10;
 
 /// The gateway's end of one connection thread that runs in workers.
@@ -35,7 +35,8 @@ impl Supervisor {
         Self { file: file.into(), orders: Orders::new(config, sizes, epoch), thread }
     }
 
-    /// Stands in for a connection thread, and returns only if no process can be started.
+    /// Stands in for a connection thread, and returns only if no process has ever run. One that has is replaced as soon as the
+    /// machine allows, and the other workers take new clients meanwhile.
     pub(crate) async fn run(
         self,
         mut dials: PassedDials,
@@ -43,7 +44,7 @@ impl Supervisor {
         inputs: UnboundedSender<Batch<Input>>,
         (outbox, mut outputs): (UnboundedSender<Batch<Output>>, UnboundedReceiver<Batch<Output>>),
     ) -> Error {
-        let mut failed_starts = 0;
+        let (mut failed_starts, mut has_ever_run) = (0, false);
         loop {
             let (has_run, bytes) = (Cell::new(false), certificate.as_ref().map(|it| it.bytes()));
             let started = Process::start(&self.file, &self.orders, dials.next_numbering(), bytes.as_ref());
@@ -59,11 +60,17 @@ impl Supervisor {
                 Err(error) => (None, error),
             };
             failed_starts = if has_run.get() { 0 } else { failed_starts + 1 };
-            if failed_starts == FAILED_STARTS_MAX {
+            has_ever_run |= has_run.get();
+            if failed_starts == FAILED_STARTS_MAX && !has_ever_run {
                 return error.context("cannot start a worker process");
             }
-            tracing::error!(worker = self.thread, "replacing a worker process: {error}");
+            if failed_starts == 0 || failed_starts.is_power_of_two() {
+                tracing::error!(worker = self.thread, failed_starts, "replacing a worker process: {error}");
+            }
             dials.mark_absent();
+            if failed_starts > 0 {
+                dials.turn_away();
+            }
             _ = inputs.send(batch_of(Input::Lost(self.thread)));
             let pause = async {
                 if let Some(process) = process {

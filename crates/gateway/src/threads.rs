@@ -29,7 +29,7 @@ pub(crate) struct Threads {
     /// One of these two is empty. If both are, the main thread serves the connections too.
     connections: Vec<blocking::Sender<ConnectionThread>>,
     workers: Vec<Supervisor>,
-    at_once: usize,
+    sizes: Sizes,
     /// The runtime of the pool's tasks, which verify every proof, unless they are on the main thread.
     pub(crate) pool: Option<Handle>,
     /// The main thread's.
@@ -41,7 +41,7 @@ pub(crate) struct Joined {
     pub(crate) acceptor: Arc<Acceptor>,
     pub(crate) inputs: mpsc::UnboundedReceiver<Batch<Input>>,
     pub(crate) outboxes: Outboxes,
-    /// Each ends only if its process cannot be started.
+    /// Each ends only if its first process cannot be started.
     pub(crate) workers: JoinSet<anyhow::Error>,
 }
 
@@ -68,7 +68,7 @@ impl Threads {
             spawn("pool", pacer, |runtime, _| runtime.block_on(std::future::pending())).inspect_err(warn).ok()
         });
         let pacer = Arc::new(Pacer::new(epoch, if others == 0 { linger } else { inner_period }));
-        Self { connections, workers, at_once: sizes.at_once, pool: pool.flatten(), pacer }
+        Self { connections, workers, sizes, pool: pool.flatten(), pacer }
     }
 
     /// How many serve connections.
@@ -78,7 +78,12 @@ impl Threads {
 
     /// Must be called in the main thread's runtime. The limits are those of one thread.
     pub(crate) fn join(&mut self, limits: &Limits, proxies: &Proxies, tls: Option<&Tls>) -> Joined {
-        let (acceptor, dials) = Acceptor::new((self.count(), self.at_once), limits, proxies.clone());
+        let (acceptor, dials) = Acceptor::new(
+            (self.count(), self.sizes.at_once),
+            self.sizes.dials_in_transit,
+            limits,
+            proxies.clone(),
+        );
         let (sender, inputs) = mpsc::unbounded_channel();
         let (mut started, mut workers) = (std::mem::take(&mut self.workers).into_iter(), JoinSet::new());
         let outboxes = dials.into_iter().enumerate().map(|(index, dials)| {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tess_crypto::Hash;
 use tess_fair::{Cost, FairQueue};
-use tess_protocol::api::{Rejection, Response, Tag};
+use tess_protocol::api::{Rejection, Tag};
 use tess_protocol::time_proof::{SaltTree, TREE_INTERVAL, TREE_SALTS_MAX, TimeProof};
 use tess_server::SessionId;
 
@@ -49,10 +49,10 @@ impl Salts {
 }
 
 impl Gathered {
-    pub(crate) fn answer(self, of_root: Result<TimeProof, Rejection>, clients: &Clients) {
+    pub(crate) fn answer(self, of_root: Result<TimeProof, Rejection>, clients: &mut Clients) {
         for (index, (session, tag)) in self.askers.into_iter().enumerate() {
             let own = of_root.as_ref().map(|proof| self.tree.proof_for(index, proof));
-            clients.respond(session, Response::Time(tag, own.map_err(Rejection::clone)));
+            clients.tell_time(session, tag, own.map_err(Rejection::clone));
         }
     }
 }

@@ -52,7 +52,7 @@ const PACKED_CONNECTIONS: usize = 1_024;
 /// A thread with this many waiting addresses is passed over for one with fewer. Their handshakes take a fraction of one burst.
 const HANDSHAKES_A_BURST: usize = 4;
 
-/// How many accepted dials may be on their way to one thread. Each holds a file.
+/// The most accepted dials that may be on their way to one thread. Each holds a file.
 pub const DIALS_IN_TRANSIT_MAX: usize = 256;
 
 /// How often a listener that has stopped accepting looks at the threads again.
@@ -140,15 +140,15 @@ struct Assignment {
 }
 
 impl Acceptor {
-    /// Returns an end for each thread. The limits are those of one thread.
+    /// Returns an end for each thread. The limits, and the dials that may be `in_transit`, are those of one thread.
     pub fn new(
         (threads, at_once): (usize, usize),
+        in_transit: usize,
         limits: &Limits,
         proxies: Proxies,
     ) -> (Arc<Self>, Vec<Dials>) {
         let pair = |thread| {
-            let ((dials, receiver), status) =
-                (mpsc::channel(DIALS_IN_TRANSIT_MAX), Arc::<ThreadStatus>::default());
+            let ((dials, receiver), status) = (mpsc::channel(in_transit), Arc::<ThreadStatus>::default());
             let own = Thread { dials, connections: AtomicUsize::new(0), status: status.clone() };
             (own, Dials { receiver, numbering: (thread as u64, threads as u64), status })
         };
@@ -209,6 +209,11 @@ impl Acceptor {
                 task::yield_now().await;
             }
         }
+    }
+
+    /// Whether any thread takes dials.
+    pub fn has_a_thread(&self) -> bool {
+        !self.threads.iter().all(Thread::is_absent)
     }
 
     /// For how long in all dials have been left to the kernel.
@@ -380,7 +385,7 @@ mod tests {
 
     #[test]
     fn an_address_keeps_to_one_thread_until_that_is_full_unless_it_is_reserved_and_threads_fill_in_turn() {
-        let (acceptor, _dials) = Acceptor::new((3, 3), &limits(4), Proxies::default());
+        let (acceptor, _dials) = Acceptor::new((3, 3), DIALS_IN_TRANSIT_MAX, &limits(4), Proxies::default());
         let assign = |hosts: &[u8]| {
             let all = Vec::from_iter(hosts.iter().map(|host| acceptor.assign(([10, 0, 0, *host], 1).into())));
             Vec::from_iter(all.iter().map(|it| it.thread))
@@ -396,7 +401,8 @@ mod tests {
     /// The first second of a sale: one thread would take them all, and keep them waiting beside idle cores.
     #[test]
     fn a_crowd_is_spread_over_empty_threads_and_a_trickle_is_packed_onto_one() {
-        let (acceptor, _dials) = Acceptor::new((8, 8), &limits(10_000), Proxies::default());
+        let (acceptor, _dials) =
+            Acceptor::new((8, 8), DIALS_IN_TRANSIT_MAX, &limits(10_000), Proxies::default());
         let assign = |network, host| acceptor.assign(([10, 1, network, host], 1).into());
         let loads = || [0, 1, 2, 3, 4, 5, 6, 7].map(|thread| acceptor.load(thread));
 
@@ -413,7 +419,7 @@ mod tests {
 
     #[test]
     fn an_absent_thread_gets_no_dial_and_one_that_is_short_of_buffers_only_if_all_are() {
-        let (acceptor, dials) = Acceptor::new((3, 1), &limits(2), Proxies::default());
+        let (acceptor, dials) = Acceptor::new((3, 1), DIALS_IN_TRANSIT_MAX, &limits(2), Proxies::default());
         let assign = || acceptor.assign(([10, 0, 0, 1], 1).into());
         let _first = assign();
 
@@ -425,7 +431,8 @@ mod tests {
 
     #[test]
     fn only_as_many_threads_as_there_are_cores_take_newcomers_and_an_idle_one_beyond_them_admits_nobody() {
-        let (acceptor, _dials) = Acceptor::new((4, 2), &limits(100), Proxies::default());
+        let (acceptor, _dials) =
+            Acceptor::new((4, 2), DIALS_IN_TRANSIT_MAX, &limits(100), Proxies::default());
         let assign = |hosts: std::ops::Range<u8>| {
             Vec::from_iter(hosts.map(|host| acceptor.assign(([10, 0, 1, host], 1).into())))
         };
@@ -472,7 +479,8 @@ mod tests {
     /// Otherwise what a rush has left behind keeps its last buyers out. The thread takes no dial.
     #[tokio::test(flavor = "local")]
     async fn dials_that_their_clients_have_closed_do_not_stop_the_accepting() {
-        let (acceptor, mut dials) = Acceptor::new((1, 1), &limits(1000), Proxies::default());
+        let (acceptor, mut dials) =
+            Acceptor::new((1, 1), DIALS_IN_TRANSIT_MAX, &limits(1000), Proxies::default());
         let listener = Listener::bind("127.0.0.1:0").await.unwrap();
         let port = listener.addresses()[0];
         for host in 0..100 {
@@ -489,8 +497,10 @@ mod tests {
     /// Rule `clients.admission`. The thread is paused, and so begins no handshake.
     #[tokio::test(flavor = "local")]
     async fn only_many_addresses_that_have_spoken_stop_the_accepting_and_all_are_served_later() {
-        let ((acceptor, mut dials), table) =
-            (Acceptor::new((1, 1), &limits(1000), Proxies::default()), ConnectionTable::new(limits(1000)));
+        let ((acceptor, mut dials), table) = (
+            Acceptor::new((1, 1), DIALS_IN_TRANSIT_MAX, &limits(1000), Proxies::default()),
+            ConnectionTable::new(limits(1000)),
+        );
         let listener = Listener::bind("127.0.0.1:0").await.unwrap();
         let (port, mut clients) = (listener.addresses()[0], Vec::new());
         table.scheduler.set_paused(true);

@@ -23,6 +23,9 @@ use crate::acceptor::{ADMISSION_POLL, Counted, DIALS_IN_TRANSIT_MAX, Dial, Dials
 const ITEMS_A_MESSAGE: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 32 * ITEMS_A_MESSAGE;
 
+/// After the kernel has refused to pass dials.
+const RESEND_PAUSE: Duration = Duration::from_millis(10);
+
 /// The other process reports at least this often. Its silence is counted in these periods, and not in time, so that a process which was
 /// itself paused does not blame the other.
 const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -117,18 +120,31 @@ impl PassedDials {
         self.0.status.is_absent.store(true, Ordering::Relaxed);
     }
 
+    /// Closes the dials that wait for the next process, so that their clients dial again and get another thread.
+    pub fn turn_away(&mut self) {
+        while self.0.receiver.try_recv().is_ok() {}
+    }
+
     async fn exchange(&mut self, socket: OwnedFd, heard: impl Fn()) -> io::Result<()> {
         let (socket, mut buffer) = (UnixSeqpacket::try_from(socket)?, vec![0; MESSAGE_BYTES_MAX]);
         let (mut in_transit, mut open) = (VecDeque::<Box<dyn Counted>>::new(), BTreeMap::new());
         let (Dials { receiver, status, .. }, mut dials, mut arrived) = (&mut self.0, Vec::new(), 0);
         let mut waiting = ReportedWaiting(status, 0);
         loop {
-            let room = (DIALS_IN_TRANSIT_MAX - in_transit.len()).min(ITEMS_A_MESSAGE);
-            tokio::select! {
-                1.. = receiver.recv_many(&mut dials, room) => {
-                    send_dials(&socket, &dials).await?;
-                    in_transit.extend(dials.drain(..).map(|dial| dial.assignment));
+            // Only the loss of the other end is its fault. The kernel also refuses while it lacks memory, and while this user
+            // has more files in transit than it may open.
+            match send_dials(&socket, &dials).await {
+                Ok(()) => in_transit.extend(dials.drain(..).map(|dial: Dial| dial.assignment)),
+                Err(error) if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset) => {
+                    return Err(error);
                 }
+                Err(_) => {}
+            }
+            let room = (receiver.max_capacity() - in_transit.len()).min(ITEMS_A_MESSAGE);
+            let is_refused = !dials.is_empty();
+            tokio::select! {
+                1.. = receiver.recv_many(&mut dials, room), if !is_refused => {}
+                () = time::sleep(RESEND_PAUSE), if is_refused => {}
                 length = socket.recv(&mut buffer) => {
                     let length @ 1.. = length? else { return Ok(()) };
                     let report: Report = borsh::from_slice(&buffer[..length])?;
@@ -181,6 +197,9 @@ impl Dials {
 }
 
 async fn send_dials(socket: &UnixSeqpacket, dials: &[Dial]) -> io::Result<()> {
+    if dials.is_empty() {
+        return Ok(());
+    }
     let addresses = borsh::to_vec(&Vec::from_iter(dials.iter().map(|dial| dial.address)))?;
     let mut space = [0; MESSAGE_BYTES_MAX];
     let mut files = AncillaryMessageWriter::new(&mut space);

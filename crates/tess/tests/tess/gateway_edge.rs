@@ -52,7 +52,7 @@ async fn clients_on_every_thread_share_one_feed_and_read_their_own_writes() {
 async fn clients_of_every_worker_share_one_feed_and_read_their_own_writes() {
     tess_cluster::raise_open_files();
     let (net, dir) = (one_node().await, tempfile::tempdir().unwrap());
-    // Each has 251 places, and takes newcomers until it is half full.
+    // Each has 250 places, and takes newcomers until it is half full.
     let front = Front::start_as(&limited_launcher(&dir), &net, |it| {
         (it.threads, it.limits.connections) = (NonZeroU16::new(4), Some(1000))
     });
