@@ -19,8 +19,9 @@ pub(crate) const ENTRY_HEADER_BYTES: usize = 4;
 /// Past this the processor sees for itself that a blob is being read in order.
 const PREFETCHED_LINES_MAX: usize = 24;
 const VALUE_HASH: Range<usize> = 4..36;
-/// The table copies a leaf of up to so many bytes into memory of its own. A larger one stays where it was allocated.
-pub(crate) const POOLED_BYTES_MAX: usize = 8 << 10;
+/// The table copies a leaf of up to so many bytes into memory of its own. A larger one, which no cell can write, stays where
+/// it was allocated.
+pub(crate) const POOLED_BYTES_MAX: usize = 128 << 10;
 
 /// What a leaf of so many bytes takes. Beyond buckets there are four sizes for each doubling, so a value of 1 KiB and its key take 1,280.
 #[inline]

@@ -1,4 +1,5 @@
-//! The memory of leaves: one array of *slabs*, each of which has blocks of one size for as long as any of them is in use.
+//! The memory of leaves: arrays of *slabs*, each of which has blocks of one size for as long as any of them is in use. One array
+//! has the small leaves, and one with larger slabs has the rest.
 //!
 //! The process's allocator cannot do this job. It keeps the most that each size has ever needed, since a few leaves that stay in
 //! use keep all of its pages. Here those can be [moved](crate::trimming) to the array's start. See journal/memory-by-size.md.
@@ -16,11 +17,14 @@ use crate::leaf::{OwnedLeaf, POOLED_BYTES_MAX};
 use crate::lock;
 
 /// A group of slabs is one huge page, so giving it back splits none.
-const SLAB_BYTES: usize = HUGE_PAGE_BYTES / GROUP_BLOCKS;
+const SMALL_SLAB_BYTES: usize = HUGE_PAGE_BYTES / GROUP_BLOCKS;
+const LARGE_SLAB_BYTES: usize = 2 * POOLED_BYTES_MAX;
+const SMALL_LEAF_BYTES_MAX: usize = SMALL_SLAB_BYTES / 4;
 const WORD_BITS: usize = u64::BITS as usize;
 const BUCKET_BYTES: usize = BUCKET_BLOCKS_MAX * BLOCK_BYTES;
 /// One for each size of bucket, and four for each doubling beyond those.
 const SIZES: usize = BUCKET_BLOCKS_MAX + 4 * (POOLED_BYTES_MAX / BUCKET_BYTES).ilog2() as usize;
+const SMALL_SIZES: usize = BUCKET_BLOCKS_MAX + 4 * (SMALL_LEAF_BYTES_MAX / BUCKET_BYTES).ilog2() as usize;
 /// A writer takes about so many vacant blocks of a size at a time.
 const TAKEN_BLOCKS: usize = 32;
 
@@ -52,7 +56,7 @@ struct Slab {
     /// The lap that is under way should move its leaves.
     is_draining: bool,
     /// A bit for each vacant block.
-    vacant: [u64; SLAB_BYTES / BLOCK_BYTES / WORD_BITS],
+    vacant: [u64; SMALL_SLAB_BYTES / BLOCK_BYTES / WORD_BITS],
 }
 
 #[derive(Default)]
@@ -66,6 +70,49 @@ struct Size {
 /// A table's slabs, which all its writers share.
 #[derive(Default)]
 pub(super) struct Slabs {
+    small: SlabArray<SMALL_SLAB_BYTES>,
+    large: SlabArray<LARGE_SLAB_BYTES>,
+}
+
+impl Slabs {
+    fn take(&mut self, size: usize, vacant: &mut Vec<usize>) {
+        if size < SMALL_SIZES { self.small.take(size, vacant) } else { self.large.take(size, vacant) }
+    }
+
+    #[inline]
+    fn put_back(&mut self, size: usize, address: usize) {
+        if size < SMALL_SIZES {
+            self.small.put_back(size, address)
+        } else {
+            self.large.put_back(size, address)
+        }
+    }
+
+    /// The memory that moving leaves could free.
+    pub(super) fn surplus_bytes(&self) -> usize {
+        self.small.surplus_bytes() + self.large.surplus_bytes()
+    }
+
+    pub(super) fn begin_lap(&mut self) {
+        self.small.begin_lap();
+        self.large.begin_lap();
+    }
+
+    /// Whether a leaf's slab is to be emptied, and a lower one has room for it.
+    pub(super) fn should_move(&mut self, leaf: *mut [u8]) -> bool {
+        size_of_leaf(leaf.len()).is_some_and(|size| match size < SMALL_SIZES {
+            true => self.small.should_move(size, leaf.addr()),
+            false => self.large.should_move(size, leaf.addr()),
+        })
+    }
+
+    pub(super) fn give_back_vacant(&mut self) {
+        self.small.give_back_vacant();
+        self.large.give_back_vacant();
+    }
+}
+
+struct SlabArray<const SLAB_BYTES: usize> {
     /// Their addresses. Chunk k has the slabs from 2^k on, and never moves. There is no slab 0, which counts as taken.
     chunks: Vec<usize>,
     slabs: Vec<Slab>,
@@ -75,13 +122,19 @@ pub(super) struct Slabs {
     end: usize,
 }
 
-fn chunk_layout(chunk: usize) -> Layout {
-    let bytes = SLAB_BYTES << chunk;
+impl<const SLAB_BYTES: usize> Default for SlabArray<SLAB_BYTES> {
+    fn default() -> Self {
+        let (chunks, slabs, vacancies) = Default::default();
+        Self { chunks, slabs, vacancies, sizes: std::array::from_fn(|_| Size::default()), end: 0 }
+    }
+}
+
+fn chunk_layout(bytes: usize) -> Layout {
     let alignment = if bytes < HUGE_PAGE_BYTES { BLOCK_BYTES } else { HUGE_PAGE_BYTES };
     Layout::from_size_align(bytes, alignment).expect("a chunk fits the address space")
 }
 
-impl Slabs {
+impl<const SLAB_BYTES: usize> SlabArray<SLAB_BYTES> {
     /// The slab of a block, and the block's offset there.
     #[inline]
     fn find(&self, address: usize) -> (usize, usize) {
@@ -135,7 +188,8 @@ impl Slabs {
             number = self.vacancies.take_lowest();
         }
         if number.ilog2() as usize == self.chunks.len() {
-            self.chunks.push(pages::allocate(chunk_layout(self.chunks.len())).expose_provenance());
+            self.chunks
+                .push(pages::allocate(chunk_layout(SLAB_BYTES << self.chunks.len())).expose_provenance());
         }
         let vacant = std::array::from_fn(|word| {
             let blocks = (SLAB_BYTES / block_bytes(size)).saturating_sub(word * WORD_BITS);
@@ -167,11 +221,12 @@ impl Slabs {
 
     /// For each size, the fewest slabs that could hold its leaves.
     fn needs(&self) -> [usize; SIZES] {
-        std::array::from_fn(|size| self.sizes[size].taken_blocks.div_ceil(SLAB_BYTES / block_bytes(size)))
+        std::array::from_fn(|size| {
+            self.sizes[size].taken_blocks.div_ceil((SLAB_BYTES / block_bytes(size)).max(1))
+        })
     }
 
-    /// The memory that moving leaves could free.
-    pub(super) fn surplus_bytes(&self) -> usize {
+    fn surplus_bytes(&self) -> usize {
         let in_holes: usize = self.sizes.iter().zip(self.needs()).map(|(size, need)| size.slabs - need).sum();
         (in_holes + self.vacancies.surplus()) * SLAB_BYTES
     }
@@ -180,7 +235,7 @@ impl Slabs {
     ///
     /// If nothing else changes, two laps leave no surplus. A size begins a slab below the end only when its others there are full, so
     /// after one lap none has more there than it needs. That leaves room for all the rest, which the second lap moves.
-    pub(super) fn begin_lap(&mut self) {
+    fn begin_lap(&mut self) {
         let mut needs = self.needs();
         self.end = (1 + needs.iter().sum::<usize>()).next_multiple_of(GROUP_BLOCKS);
         for (number, slab) in self.slabs.iter_mut().enumerate().filter(|(_, slab)| slab.taken > 0) {
@@ -190,14 +245,12 @@ impl Slabs {
         }
     }
 
-    /// Whether a leaf's slab is to be emptied, and a lower one has room for it.
-    pub(super) fn should_move(&mut self, leaf: *mut [u8]) -> bool {
-        let Some(size) = size_of_leaf(leaf.len()) else { return false };
-        let (number, _) = self.find(leaf.addr());
+    fn should_move(&mut self, size: usize, address: usize) -> bool {
+        let (number, _) = self.find(address);
         self.slabs[number].is_draining && self.next_slab(size).is_some_and(|next| next < number)
     }
 
-    pub(super) fn give_back_vacant(&mut self) {
+    fn give_back_vacant(&mut self) {
         for (chunk, start) in self.chunks.iter().enumerate() {
             for slabs in self.vacancies.give_back(1 << chunk..2 << chunk) {
                 let bytes =
@@ -209,18 +262,25 @@ impl Slabs {
     }
 }
 
-impl Drop for Slabs {
+impl<const SLAB_BYTES: usize> Drop for SlabArray<SLAB_BYTES> {
     fn drop(&mut self) {
         for (chunk, start) in self.chunks.iter().enumerate() {
             // SAFETY: it was allocated so, and the table's owner and readers have gone.
-            unsafe { alloc::dealloc(ptr::with_exposed_provenance_mut(*start), chunk_layout(chunk)) };
+            unsafe {
+                alloc::dealloc(ptr::with_exposed_provenance_mut(*start), chunk_layout(SLAB_BYTES << chunk))
+            };
         }
     }
 }
 
 /// The addresses of the vacant blocks that one writer has, by size. It needs no lock to use them.
-#[derive(Default)]
 pub(super) struct VacantBlocks([Vec<usize>; SIZES]);
+
+impl Default for VacantBlocks {
+    fn default() -> Self {
+        Self([const { Vec::new() }; SIZES])
+    }
+}
 
 impl VacantBlocks {
     /// Gives a leaf the memory that it keeps until it is [freed](Self::free).
@@ -330,7 +390,7 @@ mod tests {
     fn leaves_keep_their_bytes_while_laps_gather_them_at_the_start() {
         for seed in 1..=20 {
             let (rng, mut leaves) = (&mut Rng::with_seed(seed), Leaves::default());
-            for lengths in [1..1_024, 900..POOLED_BYTES_MAX, 1..200, 1_100..1_200] {
+            for lengths in [1..1_024, 900..SMALL_LEAF_BYTES_MAX, 1..200, 1_100..1_200] {
                 leaves.add((0..10_000).map(|_| rng.usize(lengths.clone())));
                 leaves.free(|| rng.u8(..10) > 0);
                 leaves.assert_two_laps_gather_them();
@@ -338,9 +398,22 @@ mod tests {
         }
     }
 
+    /// Bug 4043. A cell's largest row has a little over 64 KiB.
+    #[test]
+    fn laps_gather_large_leaves_too() {
+        let (rng, mut leaves) = (&mut Rng::with_seed(0), Leaves::default());
+        for length in [8_200, 14_000, 28_000, 48_000, 66_000, POOLED_BYTES_MAX] {
+            leaves.add(std::iter::repeat_n(length, (40 << 20) / length));
+            leaves.free(|| rng.u8(..12) > 0);
+            leaves.blocks.put_back(&leaves.slabs);
+            assert!(lock(&leaves.slabs).surplus_bytes() > 1 << 20);
+            leaves.assert_two_laps_gather_them();
+        }
+    }
+
     #[test]
     fn laps_fill_the_holes_that_lie_above_vacant_slabs() {
-        let (mut leaves, each) = (Leaves::default(), SLAB_BYTES / BUCKET_BYTES);
+        let (mut leaves, each) = (Leaves::default(), SMALL_SLAB_BYTES / BUCKET_BYTES);
         leaves.add(std::iter::repeat_n(BUCKET_BYTES, 60 * each));
         // Twenty slabs become vacant, and the next two half empty.
         let mut numbers = 0..;
