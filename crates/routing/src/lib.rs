@@ -22,7 +22,7 @@ mod streams;
 mod typed_name;
 
 pub use accept::calls::TenantCalls;
-pub use accept::outcomes::outcomes_in;
+pub use accept::outcomes::visit_outcomes;
 pub use accept::passes::Trickles;
 pub use context::{BlockContext, BlockOutput};
 pub use groups::Claims;

@@ -292,6 +292,12 @@ impl VersionTable {
         costs.into_iter().filter(|(height, _)| self.has(*height)).map(|(_, bytes)| bytes).sum()
     }
 
+    /// The newest version that counts in [`Self::old_disk_bytes`].
+    pub fn newest_on_disk(&self) -> Option<VersionNumber> {
+        let costs = self.lock().old_disk_bytes.clone();
+        costs.into_iter().filter(|(height, bytes)| *bytes > 0 && self.has(*height)).map(|it| it.0).max()
+    }
+
     /// Whether old versions keep too much of the disk from being freed.
     pub fn is_short_of_disk(&self) -> bool {
         let bytes = self.old_disk_bytes();

@@ -59,7 +59,7 @@ fn outcomes_lie_in_small_chunks_in_the_order_of_their_calls() {
     let height = executed.summary.block.height;
     let listed: Vec<_> =
         executed.outcomes.iter().map(|&(call, chunk, last)| (call, height, chunk, last)).collect();
-    assert!(tess_routing::outcomes_in(&mut net.subnets[0].state).ends_with(&listed));
+    assert!(outcomes_in(&mut net.subnets[0].state).ends_with(&listed));
 }
 
 /// Bug 170. A chunk that could not be decoded shows that it is not read.
@@ -67,7 +67,7 @@ fn outcomes_lie_in_small_chunks_in_the_order_of_their_calls() {
 fn the_places_of_large_outcomes_are_known_without_reading_their_replies() {
     let mut net = Net::of(1);
     let [cell] = net.probes([0]);
-    let (mut listed, mut large) = (tess_routing::outcomes_in(&mut net.subnets[0].state), Vec::new());
+    let (mut listed, mut large) = (outcomes_in(&mut net.subnets[0].state), Vec::new());
     for bytes in [16_000, 0, 16_000, 1_000, 0, 0, 16_000] {
         (0..5).for_each(|client| _ = net.send(client, cell, &[probe::Op::Reply(vec![7; bytes])]));
         let executed = net.block(0);
@@ -78,11 +78,11 @@ fn the_places_of_large_outcomes_are_known_without_reading_their_replies() {
     let (_, twin) = net.subnets[0].twin.as_mut().unwrap();
     large.iter().for_each(|height| twin.put(&keys::outcome_chunk(*height, 0), &[0xff]));
 
-    assert_eq!(tess_routing::outcomes_in(twin), listed);
+    assert_eq!(outcomes_in(twin), listed);
 
     net.subnets[0].twin = None;
     net.wait(OUTCOME_LIFETIME.as_secs() + 10);
-    assert_eq!(tess_routing::outcomes_in(&mut net.subnets[0].state), []);
+    assert_eq!(outcomes_in(&mut net.subnets[0].state), []);
 }
 
 #[test]
@@ -91,8 +91,7 @@ fn an_outcome_lasts_its_lifetime_however_long_the_subnet_stands_still() {
     let [cell] = net.probes([0]);
     let call = net.send(ALICE, cell, &[]);
     let height = net.block(0).summary.block.height;
-    let is_kept =
-        |net: &mut Net| tess_routing::outcomes_in(&mut net.subnets[0].state).iter().any(|o| o.0 == call);
+    let is_kept = |net: &mut Net| outcomes_in(&mut net.subnets[0].state).iter().any(|o| o.0 == call);
 
     net.now = net.now + Duration::from_secs(3_600);
     net.wait(OUTCOME_LIFETIME.as_secs() - 2);
@@ -129,4 +128,12 @@ fn replies_are_bounded_by_running_time_however_quick_the_blocks_are() {
         net.settle();
         assert!(calls.iter().all(|call| matches!(net.verdict(*call), Verdict::Replied(_))));
     }
+}
+
+fn outcomes_in(
+    state: &mut tess_state::State,
+) -> Vec<(tess_protocol::CallId, tess_protocol::Height, u32, bool)> {
+    let mut found = Vec::new();
+    tess_routing::visit_outcomes(state, |call, height, chunk, last| found.push((call, height, chunk, last)));
+    found
 }

@@ -21,6 +21,8 @@
 //!   225 million gas a second, as `checkpoint.when` counts it. What ran beyond that limit before this
 //!   checkpoint counts double.
 //!
+//! A node whose disk is nearly full of garbage is stopped likewise, while it is being cleaned (`disk.space`).
+//!
 //! If over f nodes are slowed, `making.room` slows the rounds. If the subnet goes on without a slowed node,
 //! that node executes each block once it is 1.5 s old, or once n - f nodes say that they have executed five
 //! heights beyond it. So it stays within the 12 heights of `serve.current`, however quick the rounds are.

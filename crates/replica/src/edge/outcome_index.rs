@@ -1,7 +1,8 @@
 use std::hash::BuildHasher;
 
+use tess_crypto::Hash;
 use tess_ingress::{CallMap, call_map, fingerprint};
-use tess_protocol::{CallId, Height};
+use tess_protocol::{CallId, Height, Identity};
 
 /// At 150,000 calls a second each has about 50,000, and so takes about a millisecond to grow or to sweep.
 const PARTS: usize = 256;
@@ -46,14 +47,27 @@ impl PackedPlace {
     }
 }
 
+/// It is secret, so that clients cannot choose ids that collide in this node's tables.
+pub(crate) fn seed_of(identity: &Identity) -> u64 {
+    fingerprint(CallId(Hash::of(&identity.link.seed())))
+}
+
 impl OutcomeIndex {
     pub(crate) fn new(seed: u64) -> Self {
         let (newest, pruned_below, next_swept, sweep_credit) = Default::default();
         Self { seed, parts: vec![call_map(seed); PARTS], newest, pruned_below, next_swept, sweep_credit }
     }
 
-    pub(crate) fn clear(&mut self) {
-        *self = Self::new(self.seed);
+    /// The index of all that `list` adds, oldest first. A restart after a rush has millions, so they are first sorted out by part, in
+    /// 16 bytes each. Each table is then made at its final size, while it is in the processor's cache.
+    pub(crate) fn of(seed: u64, list: impl FnOnce(&mut dyn FnMut(CallId, Place))) -> Self {
+        let (mut index, mut entries) = (Self::new(seed), vec![Vec::new(); PARTS]);
+        list(&mut |call, place| {
+            entries[index.part_of(call)].push((fingerprint(call), PackedPlace::of(place)));
+            index.newest = index.newest.max(place.height);
+        });
+        index.parts.iter_mut().zip(entries).for_each(|(part, entries)| part.extend(entries));
+        index
     }
 
     /// The last part gets twice as many calls as the first. Parts of one size would all have to grow in the same few blocks.
@@ -99,9 +113,18 @@ impl OutcomeIndex {
 
 #[cfg(test)]
 mod tests {
-    use tess_crypto::Hash;
-
     use super::*;
+
+    #[test]
+    fn an_index_that_is_made_at_once_has_each_calls_newest_place() {
+        let call = |number: u64| CallId(Hash::of(&(number % 30_000).to_le_bytes()));
+        let place = |number| Place { height: Height(number), chunk: 0, last: number >= 30_000 };
+
+        let index =
+            OutcomeIndex::of(7, |add| (0..40_000).for_each(|number| add(call(number), place(number))));
+
+        assert!((10_000..40_000).all(|it| index.find(call(it)).unwrap().height == Height(it)));
+    }
 
     #[test]
     fn places_come_back_whole_where_heights_pass_32_bits() {

@@ -101,17 +101,12 @@ impl PendingRequests {
     }
 
     /// Goes on from a state that this replica did not execute, which holds these outcomes.
-    pub(crate) fn restart_from(
-        &mut self,
-        now: Time,
-        outcomes: &[(CallId, Height, u32, bool)],
-        out: &mut Outbox,
-    ) {
-        self.index.clear();
-        self.kept_from = Height::GENESIS;
+    pub(crate) fn restart_from(&mut self, now: Time, outcomes: OutcomeIndex, out: &mut Outbox) {
+        (self.index, self.kept_from) = (outcomes, Height::GENESIS);
         let unproven = std::mem::take(&mut self.unproven);
-        for &(call, height, chunk, last) in outcomes {
-            self.record(now, call, Place { height, chunk, last });
+        let awaited = self.calls.values().filter_map(|it| Some((it.call, self.index.find(it.call)?)));
+        for (call, place) in Vec::from_iter(awaited) {
+            self.record(now, call, place);
         }
         for (connection, _, call) in unproven.into_values().flat_map(|unproven| unproven.wanted) {
             match self.index.find(call) {
@@ -369,7 +364,11 @@ mod tests {
     #[test]
     fn a_call_that_is_sent_again_many_times_is_proved_once_and_waits_for_nothing() {
         let (mut pending, mut out) = waiting();
-        pending.restart_from(Time(0), &[(CALL, Height(3), 7, true)], &mut out);
+        pending.restart_from(
+            Time(0),
+            OutcomeIndex::of(0, |add| add(CALL, Place { height: Height(3), chunk: 7, last: true })),
+            &mut out,
+        );
 
         (0..1000).for_each(|_| pending.watch(Time(0), B, CALL, SentWith::NoPass, &mut out));
 
@@ -472,7 +471,7 @@ mod tests {
     fn an_outcome_that_is_not_certified_in_time_or_leaves_the_state_first_ends_its_wait_with_a_rejection() {
         let endings: [fn(&mut PendingRequests, &mut Outbox); 3] = [
             |pending, out| pending.expire(Time(0) + WAIT_MAX, out),
-            |pending, out| pending.restart_from(Time(0), &[], out),
+            |pending, out| pending.restart_from(Time(0), OutcomeIndex::new(0), out),
             |pending, out| {
                 pending.executed(Time(0), Height(900), &[], Height(4));
                 pending.expire(Time(0), out);
@@ -493,7 +492,11 @@ mod tests {
         let (mut pending, mut out) = waiting();
         execute(&mut pending, 3, true);
 
-        pending.restart_from(Time(0), &[(CALL, Height(3), 7, true)], &mut out);
+        pending.restart_from(
+            Time(0),
+            OutcomeIndex::of(0, |add| add(CALL, Place { height: Height(3), chunk: 7, last: true })),
+            &mut out,
+        );
 
         assert_eq!(pending.take_provable(Height(9)), [(A, chunk(3))]);
     }

@@ -83,7 +83,7 @@ impl Replica {
     }
 
     pub(super) fn adopt(&mut self, now: Time, restored: Restored, origin: Origin) {
-        let Restored { certificate, summary, .. } = &restored;
+        let (certificate, summary) = (&restored.certificate, &restored.summary);
         let height = summary.block.height;
         match &origin {
             Origin::Snapshot => {
@@ -135,7 +135,7 @@ impl Replica {
                 self.retention.restart_from(None, log_from.max(past_suspect_checkpoint), &mut self.out)
             }
         }
-        self.pending.restart_from(now, &restored.outcomes, &mut self.out);
+        self.pending.restart_from(now, restored.outcomes, &mut self.out);
         self.catch_up.ancestry.note_executed(restored.latest_blocks.iter().copied());
         self.follow(now, summary);
         restored.epoch.iter().for_each(|config| Arc::make_mut(&mut self.directory).note(config));

@@ -6,7 +6,7 @@
 //! quarters, that one is spilled too, and a checkpoint is due for their sake.
 //!
 //! On the disk, the records that only old states keep have a budget: twice the checkpoint's, and 256 MiB or
-//! four memory budgets, whichever is less.
+//! four memory budgets, whichever is less. On a small disk it is lower (`disk.space`).
 
 use std::collections::BTreeMap;
 

@@ -215,29 +215,33 @@ pub(crate) fn append(value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
     value.serialize(bytes).expect("writing to memory cannot fail");
 }
 
-/// Every outcome in the working state, oldest first: its call, height and chunk, and whether it is the last.
-pub fn outcomes_in(state: &mut State) -> Vec<(CallId, Height, u32, bool)> {
+/// Shows every outcome in the working state, oldest first: its call, height and chunk, and whether it is the last.
+pub fn visit_outcomes(state: &mut State, mut visit: impl FnMut(CallId, Height, u32, bool)) {
     let mut lists = Vec::new();
     state.read_all(layout::outcome_lists(), |key, list: Vec<(CallId, u32, bool)>| {
         lists.push((Height(number_of(key)), list))
     });
-    let (mut found, KeyRange { mut start, end, .. }) = (Vec::new(), KeyRange::under(keys::outcomes()));
+    let KeyRange { mut start, end, .. } = KeyRange::under(keys::outcomes());
     for (height, list) in lists {
-        read_chunks(state, &start, &keys::outcome_chunk(height, 0), &mut found);
-        found.extend(list.into_iter().map(|(call, chunk, is_last)| (call, height, chunk, is_last)));
+        visit_chunks(state, &start, &keys::outcome_chunk(height, 0), &mut visit);
+        list.into_iter().for_each(|(call, chunk, is_last)| visit(call, height, chunk, is_last));
         start = keys::outcome_chunk(height.next(), 0);
     }
-    read_chunks(state, &start, &end, &mut found);
-    found
+    visit_chunks(state, &start, &end, &mut visit);
 }
 
-fn read_chunks(state: &mut State, start: &[u8], end: &[u8], found: &mut Vec<(CallId, Height, u32, bool)>) {
+fn visit_chunks(
+    state: &mut State,
+    start: &[u8],
+    end: &[u8],
+    visit: &mut impl FnMut(CallId, Height, u32, bool),
+) {
     state.scan(start, end, |key, value| {
         if let Some((height, chunk)) = keys::parse_outcome_chunk(key) {
             let OutcomeChunk { outcomes, .. } = layout::decode_row(value);
-            found.extend(
-                outcomes.into_iter().map(|it| (it.call, height, chunk, it.verdict != Verdict::Accepted)),
-            );
+            outcomes
+                .into_iter()
+                .for_each(|it| visit(it.call, height, chunk, it.verdict != Verdict::Accepted));
         }
         true
     });

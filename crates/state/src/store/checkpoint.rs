@@ -164,7 +164,7 @@ impl State {
     pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
         self.collect();
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
-        store.writing = false;
+        (store.writing, store.free_bytes) = (false, written.free_bytes);
         self.trie.segments.take_appends(*written.segments);
         let has_ended = written.ended.is_some();
         if let Some(ended) = written.ended {
@@ -259,9 +259,10 @@ impl State {
         self.store.as_ref().is_some_and(|store| !store.writing && grown(store)) && nodes.is_pressed()
     }
 
-    /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget.
+    /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget, or the
+    /// cleaner, so that they would fill the disk.
     pub fn is_outrun(&mut self) -> bool {
-        self.is_full_of_unsaved() && self.is_checkpointing()
+        (self.is_full_of_unsaved() && self.is_checkpointing()) || self.has_outrun_cleaner()
     }
 
     /// Whether nodes that cannot be evicted pass the memory budget by themselves.
@@ -326,7 +327,7 @@ impl State {
             goal: job.goal.clone(),
             manifest: store.manifest.clone(),
             repair: store.repair.clone(),
-            replaced: store.cleaner.replaced.clone(),
+            replaced: store.cleaner.replaced.iter().map(|(number, _)| *number).collect(),
         });
         let (disk, segments) = (store.disk.clone(), Box::new(trie.segments.clone()));
         let (table, roots, places) = (trie.nodes.slots.table().clone(), job.goal.roots(), job.places.clone());

@@ -12,26 +12,26 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tess_disk::Disk;
 use tess_failpoints::probe;
 
 use super::Store;
-use super::compaction::{self, Compaction, Copied, DISK_PERCENT, Replacement};
+use super::compaction::{self, Compaction, Copied, Replacement};
 use super::conversion::ConversionStep;
 use super::place::{Place, Stream};
 use super::segments::{SegmentEntry, Segments};
+use super::space::{Space, free_bytes};
 use super::survey::{self, Survey};
 use crate::{Error, State, Version, VersionNumber};
 
-/// A round is due once the garbage may have grown by this fraction of the live data, and by so many bytes.
-const ROUND_DIVISOR: u64 = 8;
-const ROUND_BYTES_MIN: u64 = 64 << 10;
-/// Steps are paced, one to a version and each of about so many bytes, until the segments come to so much of the live data.
+/// Steps are paced, one to a version and each of about so many bytes, until there is an [excess](Space::excess_bytes).
 const STEP_BYTES: u64 = 2 << 20;
-const URGENT_PERCENT: u64 = 180;
-/// Beyond that a step reads so many times the excess, since its result may have to wait for a long block.
+/// Then a step reads so many times the excess, since its result may have to wait for a long block.
 const READ_PER_EXCESS: u64 = 2;
+/// A round for the sake of too many segments waits until this fraction of the live data has changed since the last.
+const MERGE_DIVISOR: u64 = 16;
 /// Old versions may keep twice the size of the last checkpoint on the disk, and so many memory budgets more, up to so many bytes.
 const HELD_SPARE_BUDGETS: u64 = 4;
 const HELD_SPARE_BYTES_MAX: u64 = 256 << 20;
@@ -53,8 +53,8 @@ pub(super) struct Cleaner {
     /// What the last survey found under the manifest, and what each other version added to that.
     live_bytes: u64,
     held_bytes: Vec<(VersionNumber, u64)>,
-    /// The numbers of the segments that are out of use, and that the last manifest may still name.
-    pub(super) replaced: Vec<u64>,
+    /// The numbers and sizes of the segments that are out of use, and that the last manifest may still name.
+    pub(super) replaced: Vec<(u64, u64)>,
     /// The places that saved nodes were given by the checkpoint of a version. Older versions may have those nodes below one
     /// whose record knows nothing of that.
     pub(super) raised: Vec<(VersionNumber, Place)>,
@@ -86,6 +86,7 @@ struct Roots {
     is_manifest_indexed: bool,
     /// The numbers of the segments.
     cleanable: Vec<u64>,
+    space: Space,
 }
 
 /// The result of a [`Cleaning`].
@@ -93,6 +94,7 @@ struct Roots {
 pub struct Cleaned {
     outcome: Box<Outcome>,
     moved_bytes: u64,
+    free_bytes: Option<u64>,
     /// Why it has given up. Nothing is lost by that, and a later step tries again.
     trouble: Option<Error>,
 }
@@ -123,7 +125,7 @@ impl Cleaning {
             Work::Survey(roots) => {
                 roots.plan(*segments).map_err(note).map_or(Outcome::Failed, Outcome::Planned)
             }
-            Work::Convert(step) => Outcome::Converted(step.run(&*disk).map_err(note).ok()),
+            Work::Convert(step) => Outcome::Converted(step.run(&*disk, &segments).map_err(note).ok()),
             Work::Compact(mut compactions, read_bytes) => {
                 let mut replacements = Vec::new();
                 while let Some(mut compaction) = compactions.pop_front_if(|_| copied.read_bytes < read_bytes)
@@ -140,7 +142,12 @@ impl Cleaning {
                 Outcome::Compacted(replacements, compactions)
             }
         };
-        Cleaned { outcome: Box::new(outcome), moved_bytes: copied.moved_bytes, trouble }
+        Cleaned {
+            outcome: Box::new(outcome),
+            moved_bytes: copied.moved_bytes,
+            free_bytes: free_bytes(&*disk),
+            trouble,
+        }
     }
 }
 
@@ -177,7 +184,7 @@ impl Roots {
         }
         live_bytes += survey.add(self.raised, self.is_manifest_indexed)?;
 
-        let runs = compaction::choose(segments, &survey.live_bytes, may_clean);
+        let runs = compaction::choose(segments, &survey.live_bytes, self.space, may_clean);
         let is_chosen =
             Vec::from_iter((0..segments.list.len()).map(|at| runs.iter().any(|run| run.contains(&at))));
         let mut records = if runs.is_empty() { Vec::new() } else { survey.live_records(&is_chosen)? };
@@ -206,22 +213,36 @@ impl State {
     pub fn next_cleaning(&mut self) -> Option<Cleaning> {
         let (store, newest) = (self.store.as_ref()?, self.newest.as_ref().map(Version::height));
         let is_its_turn = store.cleaner.last_round.is_none() || store.cleaner.stepped_at != newest;
-        if is_its_turn || self.excess_disk_bytes() > 0 { self.next_cleaning_now() } else { None }
+        // Copies take room until a manifest lets their sources go.
+        let awaits_manifest = store.writing && self.needs_replaced_room();
+        let is_urgent = || self.space().excess_bytes() > 0 || self.is_short_of_room();
+        self.next_step(!awaits_manifest && (is_its_turn || is_urgent()))
     }
 
-    fn next_cleaning_now(&mut self) -> Option<Cleaning> {
-        let is_ready = self.health().is_ok()
-            && self.store.as_ref().is_some_and(|it| !it.cleaner.is_out && !it.has_abandoned_part());
-        let compactions = std::mem::take(&mut self.store.as_mut().filter(|_| is_ready)?.cleaner.compactions);
-        let work = if !compactions.is_empty() {
-            Work::Compact(compactions, STEP_BYTES + READ_PER_EXCESS * self.excess_disk_bytes())
-        } else if self.is_round_due() {
+    fn next_step(&mut self, may_clean: bool) -> Option<Cleaning> {
+        let store = self.store.as_ref().filter(|it| !it.cleaner.is_out && !it.has_abandoned_part())?;
+        let (has_surveyed, is_compacting) =
+            (store.cleaner.last_round.is_some(), !store.cleaner.compactions.is_empty());
+        self.health().ok()?;
+        // A conversion goes first, at most once for each version, since a busy store on a tight disk is always being cleaned.
+        let work = if has_surveyed && let Some(step) = self.next_conversion_step() {
+            Work::Convert(step)
+        } else if may_clean && is_compacting {
+            // What a step writes must fit beside the next checkpoint, since its sources go only with that.
+            let (space, cleaner) = (self.space(), &mut self.store.as_mut()?.cleaner);
+            let hurry_bytes =
+                (READ_PER_EXCESS * space.excess_bytes()).min(space.free_bytes.unwrap_or(u64::MAX) / 4);
+            Work::Compact(std::mem::take(&mut cleaner.compactions), STEP_BYTES + hurry_bytes)
+        } else if may_clean && self.is_round_due() {
             Work::Survey(self.roots()?)
         } else {
-            Work::Convert(self.next_conversion_step()?)
+            return None;
         };
         let Store { disk, cleaner, .. } = self.store.as_mut()?;
-        (cleaner.is_out, cleaner.stepped_at) = (true, self.newest.as_ref().map(Version::height));
+        cleaner.is_out = true;
+        if !matches!(work, Work::Convert(_)) {
+            cleaner.stepped_at = self.newest.as_ref().map(Version::height);
+        }
         Some(Cleaning {
             disk: disk.clone(),
             segments: Box::new(self.trie.segments.clone()),
@@ -231,6 +252,7 @@ impl State {
 
     fn roots(&mut self) -> Option<Roots> {
         self.collect();
+        let space = self.space();
         let (heights, store) = (Vec::from_iter(self.versions().rev()), self.store.as_mut()?);
         let is_covered = |height: VersionNumber| store.covered_from.is_some_and(|first| height >= first);
         let held = heights.iter().filter(|it| !is_covered(**it)).flat_map(|it| self.table.get(*it));
@@ -265,6 +287,7 @@ impl State {
             indexed_from,
             is_manifest_indexed,
             cleanable,
+            space,
         })
     }
 
@@ -273,16 +296,22 @@ impl State {
         let (Some(store), segments) = (&mut self.store, &mut self.trie.segments) else { return };
         let (cleaner, is_survey) =
             (&mut store.cleaner, matches!(*cleaned.outcome, Outcome::Failed | Outcome::Planned(_)));
-        cleaner.is_out = false;
+        (cleaner.is_out, store.free_bytes) = (false, cleaned.free_bytes);
         match *cleaned.outcome {
-            Outcome::Failed => {}
+            // Another survey would fail too, so a damaged directory waits for the next scrub.
+            Outcome::Failed => {
+                let directories = segments.list.iter().flat_map(|segment| &segment.directory);
+                directories.for_each(|it| it.is_damaged.store(false, Relaxed));
+            }
             Outcome::Planned(Plan { compactions, live_bytes, held_bytes, old_format_users }) => {
                 (cleaner.compactions, cleaner.live_bytes, cleaner.held_bytes) =
                     (compactions, live_bytes, held_bytes);
                 cleaner.old_format_users = old_format_users;
                 if cleaner.old_format_users.is_empty() && store.repair.is_none() {
                     probe!("checkpoint: the old format's segments are given up", !segments.old.is_empty());
-                    cleaner.replaced.extend(segments.old.drain(..).map(|(entry, _)| entry.number));
+                    cleaner
+                        .replaced
+                        .extend(segments.old.drain(..).map(|(entry, _)| (entry.number, entry.bytes)));
                 }
             }
             Outcome::Compacted(replacements, compactions) => {
@@ -290,7 +319,7 @@ impl State {
                 for Replacement { old, new } in replacements {
                     probe!("checkpoint: segments are cleaned", new.is_some());
                     let replaced = segments.list.extract_if(.., |it| old.contains(&it.entry.number));
-                    cleaner.replaced.extend(replaced.map(|segment| segment.entry.number));
+                    cleaner.replaced.extend(replaced.map(|it| (it.entry.number, it.entry.bytes)));
                     new.into_iter().for_each(|segment| segments.put(segment));
                 }
                 cleaner.compactions = compactions;
@@ -312,7 +341,7 @@ impl State {
 
     /// Does all cleaning that is due, on this thread, and removes the files that it has replaced. No checkpoint may be under way.
     pub fn clean(&mut self) -> Result<(), Error> {
-        while let Some(step) = self.next_cleaning_now() {
+        while let Some(step) = self.next_step(true) {
             let cleaned = step.run();
             self.cleaned(cleaned);
             if let Some(part) = self.release_files()? {
@@ -324,12 +353,15 @@ impl State {
 
     /// Lets the holders of old versions see what those cost. Call it after each survey, and when a checkpoint has passed more of them.
     pub(super) fn publish_old_disk_bytes(&self) {
-        let Some(Store { cleaner, floor, .. }) = &self.store else { return };
+        let Some(Store { cleaner, floor, manifest, .. }) = &self.store else { return };
         let spare_bytes = HELD_SPARE_BUDGETS.saturating_mul(self.trie.nodes.budget_bytes as u64);
+        let space = self.space();
+        let by_room = space.held_bytes_max(space.live_bytes - manifest.estimated_bytes());
         let mut published = self.table.lock();
         published.old_disk_bytes =
             cleaner.held_bytes.iter().copied().filter(|(height, _)| height < floor).collect();
-        published.old_disk_bytes_max = 2 * cleaner.live_bytes + spare_bytes.min(HELD_SPARE_BYTES_MAX);
+        published.old_disk_bytes_max =
+            by_room.min(2 * cleaner.live_bytes + spare_bytes.min(HELD_SPARE_BYTES_MAX));
     }
 
     fn estimated_live_bytes(&self) -> u64 {
@@ -338,8 +370,33 @@ impl State {
         manifest.estimated_bytes() + held.map(|(_, bytes)| bytes).sum::<u64>()
     }
 
-    fn excess_disk_bytes(&self) -> u64 {
-        self.trie.segments.bytes().saturating_sub(self.estimated_live_bytes() / 100 * URGENT_PERCENT)
+    pub(super) fn space(&self) -> Space {
+        let (store, live_bytes) = (self.store.as_ref(), self.estimated_live_bytes());
+        Space {
+            live_bytes,
+            garbage_bytes: self.trie.segments.bytes().saturating_sub(live_bytes),
+            replaced_bytes: store.iter().flat_map(|it| &it.cleaner.replaced).map(|(_, bytes)| bytes).sum(),
+            free_bytes: store.and_then(|store| store.free_bytes),
+        }
+    }
+
+    /// Rule `disk.space`. Whether the files that cleaning has replaced should be [released](Self::release_files) at once.
+    pub fn needs_replaced_room(&self) -> bool {
+        let space = self.space();
+        space.replaced_bytes > 0
+            && space.is_short(self.trie.nodes.unsaved_bytes as u64 + space.replaced_bytes)
+    }
+
+    /// Rule `disk.space`. It holds only while a step or a write is owed whose end may change it, so it never holds for good.
+    pub(super) fn has_outrun_cleaner(&self) -> bool {
+        let Some(Store { cleaner, writing, .. }) = &self.store else { return false };
+        let is_freeing =
+            cleaner.is_out || !cleaner.compactions.is_empty() || (*writing && !cleaner.replaced.is_empty());
+        is_freeing && self.is_short_of_room()
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.space().is_short(self.trie.nodes.unsaved_bytes as u64)
     }
 
     fn is_round_due(&self) -> bool {
@@ -352,8 +409,15 @@ impl State {
             && repair.is_none()
             && !manifest.roots().any(Place::has_old)
             && !cleaner.old_format_users.iter().any(|height| self.table.has(*height));
-        may_drop_old_format
-            || (bytes * 100 > live * DISK_PERCENT && died_bytes > ROUND_BYTES_MIN.max(live / ROUND_DIVISOR))
+        let may_merge = || {
+            died_bytes > live / MERGE_DIVISOR
+                && Stream::BOTH.iter().any(|it| self.trie.segments.has_too_many(*it))
+        };
+        let mut directories = self.trie.segments.list.iter().flat_map(|segment| &segment.directory);
+        directories.any(|it| it.is_damaged.load(Relaxed))
+            || may_drop_old_format
+            || may_merge()
+            || self.space().is_round_due(died_bytes)
     }
 }
 

@@ -6,18 +6,19 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tess_disk::{Disk, File};
 
 use super::directory::Directory;
 use super::place::{Address, Stream};
 use super::segments::{self, SYNC_BYTES, Segment, SegmentEntry, Segments};
+use super::space::Space;
 
-/// A round of cleaning leaves the segments at this much of the live data.
-pub(super) const DISK_PERCENT: u64 = 155;
-/// A segment that is fuller than this is not worth copying.
+/// A segment that is fuller than this is not worth copying, on a disk with room and on a tight one.
 const LIVE_PERCENT_MAX: u64 = 75;
-/// A segment is merged with its neighbours if it has less than this fraction of a full one.
+const TIGHT_LIVE_PERCENT_MAX: u64 = 90;
+/// A segment is merged with its neighbours if it has less than this fraction of a full one, or if there are too many.
 const SMALL_DIVISOR: u64 = 8;
 /// One read takes about so much.
 const READ_BYTES: u64 = 1 << 20;
@@ -28,6 +29,7 @@ const GAP_BYTES_MAX: u64 = 32 << 10;
 pub(super) fn choose(
     segments: &Segments,
     live_bytes: &[u64],
+    space: Space,
     may_clean: impl Fn(&SegmentEntry) -> bool,
 ) -> Vec<Range<usize>> {
     let entry = |at: usize| &segments.list[at].entry;
@@ -35,18 +37,27 @@ pub(super) fn choose(
     let all = 0..segments.list.len();
     let mut by_garbage = Vec::from_iter(all.clone().filter(|at| may_clean(entry(*at))));
     by_garbage.sort_by_key(|at| live(*at) * 1024 / entry(*at).bytes.max(1));
-    let allowed_bytes = all.clone().map(live).sum::<u64>() * DISK_PERCENT / 100;
+    let all_live = all.clone().map(live).sum();
+    let space = Space { live_bytes: all_live, garbage_bytes: segments.bytes() - all_live, ..space };
+    let allowed_bytes = all_live + space.garbage_bytes_max();
+    let percent_max = if space.is_tight() { TIGHT_LIVE_PERCENT_MAX } else { LIVE_PERCENT_MAX };
     let (mut bytes, mut is_victim) = (segments.bytes(), vec![false; all.len()]);
     for at in by_garbage {
-        if live(at) == 0 || (bytes > allowed_bytes && live(at) * 100 <= entry(at).bytes * LIVE_PERCENT_MAX) {
+        if live(at) == 0 || (bytes > allowed_bytes && live(at) * 100 <= entry(at).bytes * percent_max) {
             (bytes, is_victim[at]) = (bytes - (entry(at).bytes - live(at)), true);
         }
     }
 
+    for at in all.clone() {
+        let is_damaged = segments.list[at].directory.iter().any(|it| it.is_damaged.swap(false, Relaxed));
+        is_victim[at] |= is_damaged && may_clean(entry(at));
+    }
+
     let full_bytes = Stream::BOTH.map(|stream| segments.full_bytes(stream));
     let stream = |at: usize| Stream::of(entry(at).start) as usize;
-    let is_small =
-        |at: usize| may_clean(entry(at)) && entry(at).bytes < full_bytes[stream(at)] / SMALL_DIVISOR;
+    let small_bytes = Stream::BOTH
+        .map(|it| full_bytes[it as usize] / if segments.has_too_many(it) { 1 } else { SMALL_DIVISOR });
+    let is_small = |at: usize| may_clean(entry(at)) && entry(at).bytes < small_bytes[stream(at)];
     let mut runs = Vec::<Range<usize>>::new();
     for at in all.filter(|at| is_victim[*at] || is_small(*at)) {
         let fits = |run: &Range<usize>| (run.start..=at).map(live).sum::<u64>() <= full_bytes[stream(at)];

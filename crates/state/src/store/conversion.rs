@@ -4,9 +4,14 @@
 //! written with the value that it has. So they are hashed, certified and saved like any other change, a kill loses at most what
 //! the last checkpoint lacks, and the old segments go when a survey finds that nothing names them.
 
+use std::sync::Arc;
+
 use tess_disk::Disk;
 
-use super::place::{Place, Stored};
+use super::place::{Kind, Place, Stored};
+use super::segments::Segments;
+use super::space::GARBAGE_DIVISOR_MAX;
+use super::twig::Twig;
 use crate::eviction::RESERVED_VERSIONS;
 use crate::version::Keep;
 use crate::view::View;
@@ -15,9 +20,12 @@ use crate::{Error, State, Version, VersionNumber};
 
 /// A step takes about so much of leaves, which adds about 3 ms to a block.
 const STEP_BYTES: usize = 1 << 20;
-/// The new segments may come to so much of the old format's live data, with the garbage that is made meanwhile.
+/// The [spare room](super::space) must be so much of what is left to convert, and so many bytes more. Each step takes less than it
+/// lowers that by, so a conversion that has begun goes on.
 const ROOM_PERCENT: u64 = 125;
 const ROOM_BYTES_SPARE: u64 = 64 << 20;
+/// What is left is counted from at most so many old branches at each depth of twigs.
+const SAMPLES: usize = 4_096;
 /// After a failure it waits for so many versions.
 const PAUSE_VERSIONS: VersionNumber = 1_000;
 
@@ -31,20 +39,34 @@ pub(super) struct Conversion {
     paused_until: VersionNumber,
     /// After a pass, none is taken until a version this late has been saved.
     passed_at: VersionNumber,
+    /// At most about so much is left to convert. It is absent until that has been counted, which is done again before each refusal.
+    left_bytes: Option<u64>,
 }
 
 pub(super) struct ConversionStep {
     version: Option<Version>,
     height: VersionNumber,
     last_key: Option<Vec<u8>>,
-    needed_bytes: u64,
+    /// That of the last checkpoint.
+    root: Place,
+    left_bytes: Option<u64>,
+    /// What the cleaner could free.
+    reclaimable_bytes: u64,
     keys: Vec<Vec<u8>>,
 }
 
 impl ConversionStep {
-    pub(super) fn run(mut self, disk: &dyn Disk) -> Result<Self, Error> {
-        if let Some(free) = disk.free_bytes()?.filter(|free| *free < self.needed_bytes) {
-            return Err(Error::NoRoomToConvert { needed: self.needed_bytes, free });
+    pub(super) fn run(mut self, disk: &dyn Disk, segments: &Segments) -> Result<Self, Error> {
+        if let Some(free) = disk.free_bytes()? {
+            let needed_for = |left: u64| {
+                (left * ROOM_PERCENT / 100 + ROOM_BYTES_SPARE).saturating_sub(self.reclaimable_bytes)
+            };
+            let known = self.left_bytes.filter(|left| needed_for(*left) <= free);
+            let left = known.map_or_else(|| count_old_bytes(segments, self.root), Ok)?;
+            if needed_for(left) > free {
+                return Err(Error::NoRoomToConvert { needed: needed_for(left), free });
+            }
+            self.left_bytes = Some(left);
         }
         let find = |view: &mut View| view.find_old_leaves(self.last_key.as_deref());
         let keep = Keep::ForBlock(self.height + u64::from(RESERVED_VERSIONS));
@@ -53,11 +75,40 @@ impl ConversionStep {
     }
 }
 
+/// About what the records of the old format under `root` take.
+fn count_old_bytes(segments: &Segments, root: Place) -> Result<u64, Error> {
+    let (mut level, mut bytes) = (vec![root], 0);
+    while !level.is_empty() {
+        let (mut twigs, mut branches) = (Vec::new(), Vec::new());
+        for place in level.drain(..) {
+            match place.kind() {
+                Kind::Twig => twigs.push(place),
+                _ if place.is_leaf() => bytes += place.length() as u64,
+                _ => branches.push(place),
+            }
+        }
+        let stride = branches.len().div_ceil(SAMPLES).max(1);
+        let sample = branches.into_iter().step_by(stride);
+        segments.request(sample.clone());
+        for place in sample {
+            bytes += segments.read_old_subtree_bytes(place)? * stride as u64;
+        }
+        let mut descend = |twig: Arc<Twig>| {
+            level.extend(twig.entries.iter().map(|entry| entry.place).filter(|place| place.has_old()))
+        };
+        twigs.retain(|place| segments.index.get(*place).map(&mut descend).is_none());
+        twigs.sort_unstable_by_key(|place| place.address());
+        segments.read_twigs(&twigs, descend)?;
+    }
+    Ok(bytes)
+}
+
 impl Conversion {
     /// Takes a step's result, or `None` if it has failed.
     pub(super) fn take(&mut self, step: Option<ConversionStep>, newest: VersionNumber) {
         let Some(step) = step else { return self.paused_until = newest + PAUSE_VERSIONS };
         (self.last_key, self.keys) = (step.keys.last().cloned(), step.keys);
+        self.left_bytes = step.left_bytes.map(|left| left.saturating_sub(STEP_BYTES as u64 / 2));
         if self.keys.is_empty() {
             self.passed_at = step.height + 1;
         }
@@ -104,13 +155,13 @@ impl State {
         let (store, newest) = (self.store.as_ref()?, self.newest.as_ref()?);
         let (conversion, saved) = (&store.conversion, store.manifest.saved.as_ref()?);
         // Unsaved nodes cannot be evicted, so it goes no faster than checkpoints do.
-        let is_due = saved.root.is_some_and(|(_, place)| place.has_old())
-            && conversion.keys.is_empty()
+        let (_, root) = saved.root.filter(|(_, place)| place.has_old())?;
+        let is_due = conversion.keys.is_empty()
             && saved.version >= conversion.passed_at
             && newest.height() >= conversion.paused_until
             && self.trie.nodes.charged_unsaved_bytes() <= self.trie.nodes.room_bytes() / 8 * 5;
-        let unconverted_bytes =
-            store.manifest.old_live_bytes.saturating_sub(store.manifest.estimated_bytes());
+        let (space, converted_bytes) = (self.space(), store.manifest.estimated_bytes());
+        let kept_bytes = converted_bytes + converted_bytes / GARBAGE_DIVISOR_MAX;
         let (height, top) = is_due.then(|| (newest.height(), newest.top()))?;
         self.trie.hold(top);
         // Damage that only the conversion meets does not fail the state, since a node without peers can go on without that row.
@@ -120,7 +171,9 @@ impl State {
             version: Some(version),
             height,
             last_key: conversion.last_key.clone(),
-            needed_bytes: unconverted_bytes * ROOM_PERCENT / 100 + ROOM_BYTES_SPARE,
+            root,
+            left_bytes: conversion.left_bytes,
+            reclaimable_bytes: (self.trie.segments.bytes() + space.replaced_bytes).saturating_sub(kept_bytes),
             keys: Vec::new(),
         })
     }

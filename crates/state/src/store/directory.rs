@@ -5,6 +5,8 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tess_disk::File;
 
@@ -17,6 +19,8 @@ pub(super) struct Directory {
     addresses: Box<[Address]>,
     /// In the file. There is one more, for the end of the last run.
     offsets: Box<[u32]>,
+    /// A scrub has found a copy damaged, so the next round of cleaning should write the segment again.
+    pub(super) is_damaged: AtomicBool,
 }
 
 /// What one copy takes.
@@ -30,7 +34,11 @@ impl Directory {
         let mut offsets = vec![copy_bytes(runs.len()) as u64];
         runs.iter().for_each(|run| offsets.push(offsets[offsets.len() - 1] + run.end - run.start));
         let offsets = offsets.into_iter().map(|offset| offset.try_into().expect("segments are small enough"));
-        Self { addresses: runs.iter().map(|run| run.start).collect(), offsets: offsets.collect() }
+        Self {
+            addresses: runs.iter().map(|run| run.start).collect(),
+            offsets: offsets.collect(),
+            is_damaged: false.into(),
+        }
     }
 
     pub(super) fn runs(&self) -> u32 {
@@ -61,6 +69,14 @@ impl Directory {
         bytes
     }
 
+    /// Compares both copies with this one.
+    pub(super) fn scrub(&self, file: &dyn File) {
+        let (sound, mut copy) = (self.encode(), vec![0; copy_bytes(self.addresses.len())]);
+        if !self.copies().iter().all(|start| file.read_at(*start, &mut copy).is_ok() && copy == sound) {
+            self.is_damaged.store(true, Relaxed);
+        }
+    }
+
     /// Takes the first sound copy in a file of so many bytes. If there is none, it returns the range of one that could not be
     /// read, unless both are garbled.
     pub(super) fn read(
@@ -87,6 +103,7 @@ impl Directory {
         (crc32fast::hash(content).to_le_bytes() == *checksum).then(|| Self {
             addresses: addresses.as_chunks().0.iter().copied().map(Address::from_le_bytes).collect(),
             offsets: offsets.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
+            is_damaged: false.into(),
         })
     }
 }

@@ -27,6 +27,7 @@ mod recovery;
 mod repair;
 mod scrub;
 mod segments;
+mod space;
 mod survey;
 mod twig;
 
@@ -68,6 +69,8 @@ pub(crate) struct Store {
     pub(crate) covered_from: Option<VersionNumber>,
     /// Whether the last checkpoint is of this state, and not of one that has been forgotten because it may be damaged.
     follows_manifest: bool,
+    /// Of the disk, at the last write or step of cleaning.
+    free_bytes: Option<u64>,
     cleaner: Cleaner,
     conversion: Conversion,
     /// What the last checkpoint left unsaved.
@@ -90,6 +93,7 @@ impl Store {
             indexed_spill: None,
             covered_from: None,
             follows_manifest: true,
+            free_bytes: None,
             cleaner: Cleaner::default(),
             conversion: Conversion::default(),
             unsaved_bytes_before: 0,

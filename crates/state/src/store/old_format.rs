@@ -86,23 +86,30 @@ impl From<OldManifest> for Manifest {
 
 /// The caller must still check the node's hash.
 pub(super) fn read(bytes: &[u8], place: Place) -> Option<Record> {
-    let Some(rest) = bytes.strip_prefix(&[tag::BRANCH]) else { return Record::read_leaf(bytes) };
-    let reader = &mut Reader(rest);
-    let (mut position, mut children) = (read_position(reader)?, [read_child(reader)?, read_child(reader)?]);
+    if bytes.first() == Some(&tag::BRANCH) {
+        Some(read_branch(bytes, place)?.0)
+    } else {
+        Record::read_leaf(bytes)
+    }
+}
+
+/// It also returns what the branch's subtree takes.
+pub(super) fn read_branch(bytes: &[u8], place: Place) -> Option<(Record, u64)> {
+    let (reader, mut size) = (&mut Reader(bytes.strip_prefix(&[tag::BRANCH])?), bytes.len() as u64);
+    let mut position = read_position(reader)?;
+    let mut children = [read_child(reader, &mut size)?, read_child(reader, &mut size)?];
     read_checksum(bytes, reader)?;
     while let (link, Ok([tag])) = (reader.0, reader.array()) {
         let shorter = place.old_record() - ((link.len() as u64) << OFFSET_BITS);
         let child = (hashing::branch(position, children.map(|it| it.0)), Place::old(shorter, false));
         position = read_position(reader)?;
         let (hash, record) = (Hash(reader.array().ok()?), u64::from_le_bytes(reader.array().ok()?));
-        if tag & 2 == 0 {
-            reader.array::<12>().ok()?;
-        }
+        size = size.saturating_add(read_size::<4>(reader, record, tag & 2 != 0)?);
         read_checksum(link, reader).filter(|()| tag & !3 == LINK)?;
         let other = (hash, Place::old(record, tag & 2 != 0));
         children = if tag & 1 == 0 { [child, other] } else { [other, child] };
     }
-    Some(Record::Branch(position, children.map(|(hash, place)| (hash, Stored::At(place)))))
+    Some((Record::Branch(position, children.map(|(hash, place)| (hash, Stored::At(place)))), size))
 }
 
 /// Checks what has been read of `bytes` against the checksum that comes next.
@@ -115,11 +122,19 @@ fn read_position(reader: &mut Reader) -> Option<Position> {
     Position::new(u16::from_le_bytes(reader.array().ok()?))
 }
 
-fn read_child(reader: &mut Reader) -> Option<(Hash, Place)> {
+/// Adds what its subtree takes to `size`.
+fn read_child(reader: &mut Reader, size: &mut u64) -> Option<(Hash, Place)> {
     let (hash, record) = (Hash(reader.array().ok()?), u64::from_le_bytes(reader.array().ok()?));
     let is_leaf = reader.array().ok()? == [1];
-    if !is_leaf {
-        reader.array::<16>().ok()?;
-    }
+    *size = size.saturating_add(read_size::<8>(reader, record, is_leaf)?);
     Some((hash, Place::old(record, is_leaf)))
+}
+
+/// A child that is a branch is followed by its slots, and the size of its subtree in `N` bytes.
+fn read_size<const N: usize>(reader: &mut Reader, record: u64, is_leaf: bool) -> Option<u64> {
+    if is_leaf {
+        return Some(length(record) as u64);
+    }
+    reader.array::<8>().ok()?;
+    Some(reader.array::<N>().ok()?.iter().rev().fold(0, |size, byte| size << 8 | u64::from(*byte)))
 }

@@ -12,6 +12,7 @@ use super::pages::{self, Earlier, PageLimits};
 use super::place::{Place, Stream};
 use super::repair::RepairRecord;
 use super::segments::Segments;
+use super::space::free_bytes;
 use crate::Pool;
 use crate::slots::{NodeId, Table};
 
@@ -44,6 +45,7 @@ pub struct Written {
     pub(super) places: Vec<(Hash, Place)>,
     /// From the last part.
     pub(super) ended: Option<Box<Ended>>,
+    pub(super) free_bytes: Option<u64>,
 }
 
 impl Checkpoint {
@@ -84,7 +86,13 @@ impl Checkpoint {
             places.push((hash, place));
         }
         let ended = (places.len() == roots.len()).then(|| self.ending.write(&*disk, &places, &segments));
-        Ok(Written { segments, saved, places, ended: ended.transpose()?.map(Box::new) })
+        Ok(Written {
+            segments,
+            saved,
+            places,
+            ended: ended.transpose()?.map(Box::new),
+            free_bytes: free_bytes(&*disk),
+        })
     }
 }
 

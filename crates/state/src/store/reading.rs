@@ -242,6 +242,12 @@ impl Segments {
             .ok_or_else(|| self.damage(place, "it is garbled"))
     }
 
+    /// What the subtree of a branch in the old format takes.
+    pub(super) fn read_old_subtree_bytes(&self, place: Place) -> Result<u64, Error> {
+        let branch = old_format::read_branch(&self.read_bytes(place, &mut Reading::default())?, place);
+        branch.map(|(_, bytes)| bytes).ok_or_else(|| self.damage(place, "it is garbled"))
+    }
+
     fn read_bytes(&self, place: Place, reading: &mut Reading) -> Result<Vec<u8>, Error> {
         let location = self.locate(place).ok_or_else(|| self.damage(place, "its segment is gone"))?;
         let mut bytes = vec![0; location.length];

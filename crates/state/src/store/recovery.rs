@@ -13,6 +13,7 @@ use super::manifest::{self, Manifest};
 use super::place::Stored;
 use super::repair::{self, Repair, RepairRecord};
 use super::segments;
+use super::space::free_bytes;
 use crate::State;
 use crate::cold::index_bytes_max;
 use crate::snapshot::PartialTrie;
@@ -107,6 +108,7 @@ impl State {
         let mut others = names.iter().filter(|name| is_own_file(name) && !keep.contains(name));
         others.try_for_each(|name| disk.remove(name))?;
 
+        store.free_bytes = free_bytes(&*disk);
         let saved = store.manifest.saved.clone();
         store.covered_from = saved.as_ref().map(|saved| saved.version);
         state.trie.segments.next_number.store(store.manifest.next_segment_number, Relaxed);

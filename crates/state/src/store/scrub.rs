@@ -1,5 +1,7 @@
 //! Reading the last checkpoint back to find damage, and keeping what is sound of it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tess_crypto::Hash;
 use tess_failpoints::probe;
 
@@ -142,6 +144,16 @@ impl Scrub {
             }
         }
         self.bytes_read += reading.bytes;
+        self.check_a_directory();
+    }
+
+    /// Each has its turn about once in a pass.
+    fn check_a_directory(&self) {
+        let Segments { list, scrub_steps, .. } = &self.segments;
+        let turns = (self.segments.bytes() / STEP_BYTES).max(list.len() as u64 + 1);
+        if let Some(segment) = list.get((scrub_steps.fetch_add(1, Relaxed) % turns) as usize) {
+            segment.directory.iter().for_each(|directory| directory.scrub(&*segment.file));
+        }
     }
 
     fn descend(&mut self, children: [(Hash, Stored); 2], turns: &[bool]) {

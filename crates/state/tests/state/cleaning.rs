@@ -52,6 +52,48 @@ fn a_cold_key_takes_one_read_before_and_after_cleaning() {
     }
 }
 
+/// Bug 4360. With both copies rotten, the next start would lose the whole checkpoint.
+#[test]
+fn a_segment_with_a_rotten_directory_is_written_again_after_a_scrub() {
+    let (disk, model) = dirty_store(10_000, &mut Rng::with_seed(0));
+    let (appended, mut state) = (segments(&disk), open(&disk, BUDGET).0);
+    state.clean().unwrap();
+    let cleaned = segments(&disk).into_iter().find(|name| !appended.contains(name)).unwrap();
+    disk.open(&cleaned).unwrap().write_at(3, b"rot").unwrap();
+
+    for _ in 0..20 {
+        let mut scrub = state.scrub(&[]).unwrap();
+        while !scrub.is_done() {
+            scrub.read();
+        }
+        state.clean().unwrap();
+    }
+
+    assert!(!segments(&disk).contains(&cleaned));
+    assert_holds(&mut open(&disk, 0).0, 6, &model);
+}
+
+/// Bug 4041. It makes no garbage.
+#[test]
+fn a_store_that_only_grows_keeps_few_files() {
+    let (rng, disk) = (&mut Rng::with_seed(0), MemoryDisk::new());
+    let (mut state, mut value) = (open(&disk, 8 << 20).0, vec![0; 30_000]);
+    for version in 1..=1_100u64 {
+        for row in 0..10u8 {
+            rng.fill(&mut value[..64]);
+            state.put(&[&version.to_be_bytes()[..], &[row]].concat(), &value);
+        }
+        state.commit(version).unwrap();
+        state.release(version - 1);
+        save(&mut state, version);
+        assert!(segments(&disk).len() <= 120, "at version {version}");
+    }
+    assert_eq!(
+        open(&disk, 0).0.at(1_100).witness(&[(&[0; 8], &[0, 0, 0, 0, 0, 0, 0, 3])], usize::MAX).err(),
+        None
+    );
+}
+
 #[test]
 fn a_change_to_a_cold_row_writes_its_page_and_little_more() {
     let rng = &mut Rng::with_seed(1);

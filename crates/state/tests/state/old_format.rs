@@ -75,7 +75,7 @@ fn idle(state: &mut Keeper, version: u64) -> Option<Option<Error>> {
     Some(trouble)
 }
 
-fn has_old_segment(disk: &MemoryDisk) -> bool {
+pub(crate) fn has_old_segment(disk: &MemoryDisk) -> bool {
     disk.list().unwrap().iter().any(|name| name == OLD_SEGMENT)
 }
 

@@ -6,6 +6,9 @@
 //! A height counts against the address that renews it, and against the one that a gateway names as its
 //! reader. The address with most gives one up, and among equals the oldest stay. A named gateway's readers
 //! keep 8 in any case, and together count as three addresses.
+//!
+//! Heights also go, whatever their age, while old states pass their budget on the disk (`state.old`). Of those that cost any, one
+//! that nobody has renewed goes first, and then one of the address with most.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,6 +16,7 @@ use std::time::Duration;
 use tess_fair::Origin;
 use tess_protocol::limits::RETAINED_HEIGHT_LIFETIME;
 use tess_protocol::{Height, Time};
+use tess_state::VersionTable;
 
 use crate::workers::CertifiedVersion;
 
@@ -76,6 +80,10 @@ struct Retained {
 }
 
 impl Retained {
+    fn readers(&self, now: Time) -> Vec<Reader> {
+        self.readers.iter().filter(|(_, until)| now < **until).map(|(reader, _)| *reader).collect()
+    }
+
     fn is_renewed(&self, now: Time) -> bool {
         now >= self.since + SHARING_TIME + RETAINED_HEIGHT_LIFETIME
     }
@@ -145,16 +153,25 @@ impl RetainedHeights {
         }
     }
 
+    /// Gives heights up while old states take too much of the disk.
+    pub(super) fn end_costly(&mut self, now: Time, versions: &VersionTable) {
+        while !self.0.is_empty() && versions.is_short_of_disk() {
+            let newest = versions.newest_on_disk();
+            let costly = self.0.iter().take_while(|it| Some(it.certified.height().0) <= newest);
+            let readers = Vec::from_iter(costly.map(|it| it.readers(now)));
+            if readers.is_empty() {
+                return;
+            }
+            let place = readers.iter().position(Vec::is_empty).or_else(|| greediest(&readers));
+            self.0.remove(place.unwrap_or(0));
+        }
+    }
+
     /// While too many heights are renewed, the place of the one that must go.
     fn surplus(&self, now: Time) -> Option<usize> {
         let renewed = || self.0.iter().take_while(|retained| retained.is_renewed(now));
         renewed().nth(RENEWED_MAX)?;
-        let readers = |retained: &Retained| {
-            Vec::from_iter(
-                retained.readers.iter().filter(|(_, until)| now < **until).map(|(reader, _)| *reader),
-            )
-        };
-        greediest(&Vec::from_iter(renewed().map(readers)))
+        greediest(&Vec::from_iter(renewed().map(|it| it.readers(now))))
     }
 }
 

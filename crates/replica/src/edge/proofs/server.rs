@@ -100,7 +100,10 @@ impl Proofs for ProofServer {
             }
             ProofInput::Drained(_) => {}
             ProofInput::Closed(connection) => self.forget(connection),
-            ProofInput::Notice(notice) => self.on_notice(notice),
+            ProofInput::Notice(notice) => {
+                self.retained.end_costly(now, &self.state.versions);
+                self.on_notice(notice)
+            }
         }
         while let Some(connection) = self.overdrawn.pop() {
             match self.update(connection, Backlog::shed) {

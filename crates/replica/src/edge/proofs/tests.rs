@@ -108,8 +108,13 @@ impl Fixture {
         let certificate = Certificate { header, signature: decode(&[0; 48]).unwrap() };
         let reports = self.state.run(vec![Job(Task::State(StateTask::Certified(certificate)))]);
         for report in reports {
-            if let crate::job::JobResult::CheckpointPart(part) = report.0 {
-                self.unwritten = Some(part);
+            match report.0 {
+                crate::job::JobResult::CheckpointPart(part) => self.unwritten = Some(part),
+                crate::job::JobResult::CleaningStep(step) => {
+                    let mut cleaned = Some(step.run());
+                    self.state.with_state(&mut |state| state.cleaned(cleaned.take().unwrap()));
+                }
+                _ => {}
             }
         }
         self.notice(Some(certificate), Vec::new());
@@ -444,6 +449,35 @@ fn a_height_stays_retained_when_the_node_finds_its_state_damaged() {
     it.set_x("1");
 
     it.query(ReadAt::Exactly(Height(1)), rows()).unwrap();
+}
+
+/// Bug 4035.
+#[test]
+fn the_greediest_reader_loses_heights_while_old_states_take_too_much_of_the_disk() {
+    let from = |address| ConnectionId { origin: Origin { address, is_named: false }, number: address };
+    let query = |height| Query { subnet: SUBNET, at: ReadAt::Exactly(Height(height)), ranges: vec![x()] };
+    let mut it = Fixture::with(0, None);
+    for height in 1..12 {
+        it.query(ReadAt::Retained { min: it.height }, x()).unwrap();
+        it.run(250);
+        let value = |row: u64| tess_crypto::Hash::of(&tess_protocol::encode(&(row, height))).0.repeat(3);
+        it.block(|state| (0..3000).for_each(|row| state.put(format!("row{row:04}").as_bytes(), &value(row))));
+        it.ask(from(height.min(2)), Request::Query(0, query(height)));
+        it.results(0);
+        let mut part = it.unwritten.take();
+        it.state.with_state(&mut |state| {
+            while let Some(next) = part.take() {
+                if let tess_state::Progress::More(next) = state.checkpointed(next.write().unwrap()).unwrap() {
+                    part = Some(next);
+                }
+            }
+            state.clean().unwrap();
+        });
+    }
+    it.set_x("1");
+
+    let kept = Vec::from_iter((1..12).filter(|at| it.query(ReadAt::Exactly(Height(*at)), x()).is_ok()));
+    assert!(kept.contains(&1) && kept.len() <= 4, "{kept:?}");
 }
 
 #[test]

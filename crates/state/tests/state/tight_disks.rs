@@ -1,0 +1,127 @@
+//! Rule `disk.space`: a store that is rewritten faster than it is cleaned, on a disk with little room.
+
+use fastrand::Rng;
+use tess_disk::MemoryDisk;
+use tess_state::{Checkpoint, Error, Progress};
+
+use crate::model::*;
+use crate::old_format::{has_old_segment, old_store};
+
+const MIB: u64 = 1 << 20;
+
+fn write(state: &mut Keeper, mut part: Checkpoint) {
+    while let Progress::More(next) = state.checkpointed(part.write().expect("the disk has room")).unwrap() {
+        part = next;
+    }
+}
+
+/// Commits and saves a version as a node does whose cleaner is slow: that gets two steps, and more only while execution waits.
+fn block(state: &mut Keeper, version: u64) -> Option<Error> {
+    state.commit(version).unwrap();
+    state.release(version - 1);
+    let (part, mut trouble) = (begin_saving(state, version), None);
+    write(state, part);
+    for steps in 1.. {
+        let Some(step) = state.next_cleaning() else { break };
+        let (is_waited_for, cleaned) = (state.is_outrun(), step.run());
+        trouble = trouble.or(cleaned.trouble().cloned());
+        state.cleaned(cleaned);
+        if state.needs_replaced_room() {
+            state.release_files().unwrap().into_iter().for_each(|part| write(state, part));
+        }
+        if steps >= 2 && !is_waited_for {
+            break;
+        }
+    }
+    trouble
+}
+
+#[test]
+fn garbage_does_not_fill_a_disk_that_has_room_for_the_state_and_half_as_much_again() {
+    let (rng, disk) = (&mut Rng::with_seed(0), MemoryDisk::new());
+    let (mut model, mut state) = (rows(100_000, rng), open(&disk, 8 << 20).0);
+    rewrite(&mut state, &mut model, rng, 1);
+    block(&mut state, 1);
+    disk.set_capacity(Some(disk.bytes_used() * 3 / 2));
+
+    for version in 2..60 {
+        rewrite(&mut state, &mut model, rng, 100);
+        assert!(block(&mut state, version).is_none());
+    }
+
+    assert_holds(&mut open(&disk, 0).0, 59, &model);
+}
+
+#[test]
+fn execution_does_not_wait_for_good_on_a_disk_that_no_cleaning_can_relieve() {
+    let (rng, disk) = (&mut Rng::with_seed(1), MemoryDisk::new());
+    let (mut model, mut state) = (rows(20_000, rng), open(&disk, 8 << 20).0);
+    for version in 1..5 {
+        rewrite(&mut state, &mut model, rng, if version == 1 { 1 } else { 10 });
+        block(&mut state, version);
+    }
+    disk.set_capacity(Some(disk.bytes_used() + (8 << 10)));
+
+    block(&mut state, 5);
+
+    assert!(state.next_cleaning().is_none() && !state.is_outrun());
+}
+
+/// Bug 4038. The node restarts halfway, with garbage on its disk.
+#[test]
+fn a_conversion_that_has_the_room_which_it_asks_for_is_not_paused_by_garbage() {
+    let rng = &mut Rng::with_seed(2);
+    let mut model = rows(60_000, rng);
+    let disk = old_store(&model, 0);
+    let mut state = open(&disk, 8 << 20).0;
+    disk.set_capacity(Some(disk.bytes_used() * 9 / 4 + 65 * MIB));
+
+    let last = (1..60).find(|version| {
+        if *version == 8 {
+            state = open(&disk, 8 << 20).0;
+        }
+        rewrite(&mut state, &mut model, rng, 10);
+        let trouble = block(&mut state, *version);
+        assert!(trouble.is_none(), "{trouble:?}");
+        !has_old_segment(&disk)
+    });
+
+    assert_holds(&mut open(&disk, 0).0, last.unwrap(), &model);
+}
+
+/// Bug 4085.
+#[test]
+fn a_conversion_asks_for_no_room_for_rows_that_have_been_deleted() {
+    let mut model = rows(20_000, &mut Rng::with_seed(3));
+    let disk = old_store(&model, 0);
+    let mut state = open(&disk, 8 << 20).0;
+    disk.set_capacity(Some(disk.bytes_used() * 3 / 2 + 64 * MIB));
+    assert!(matches!(block(&mut state, 1), Some(Error::NoRoomToConvert { .. })));
+
+    model.split_off(&vec![32]).keys().for_each(|key| _ = state.delete(key));
+
+    let last = (2..1_100).find(|version| block(&mut state, *version).is_none() && !has_old_segment(&disk));
+    assert_holds(&mut open(&disk, 0).0, last.unwrap(), &model);
+}
+
+/// Bug 4035.
+#[test]
+fn old_versions_get_only_a_part_of_a_small_disk() {
+    let (rng, disk) = (&mut Rng::with_seed(4), MemoryDisk::new());
+    let (mut model, mut state) = (rows(20_000, rng), open(&disk, 64 << 20).0);
+    rewrite(&mut state, &mut model, rng, 1);
+    block(&mut state, 1);
+    disk.set_capacity(Some(disk.bytes_used() * 8));
+
+    let mut held = Vec::new();
+    for version in 2..30 {
+        held.push(state.at(version - 1));
+        rewrite(&mut state, &mut model, rng, 1);
+        block(&mut state, version);
+        while state.version_table().is_short_of_disk() {
+            held.remove(0);
+        }
+    }
+
+    assert!((1..4).contains(&held.len()), "{}", held.len());
+}
