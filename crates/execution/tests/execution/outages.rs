@@ -237,6 +237,37 @@ fn a_cells_calls_keep_their_order_and_are_all_answered_whatever_they_wait_for() 
     }
 }
 
+/// For 30 s, calls find their cell's quota full. The peer makes a block in every so many half seconds, and another cell's
+/// calls keep the stream to it from ever being drained.
+fn is_ever_busy(clock_error_s: i64, half_seconds_a_block: usize) -> bool {
+    let mut net = net_with_room(2, 20, 1_000);
+    let [wallet, trickle, peer] = net.probes([0, 0, 1]);
+    net.now = net.now + Duration::from_secs(7_200);
+    net.subnets[1].clock_error = clock_error_s * 1_000_000;
+    net.wait(1);
+    let mut calls = Vec::new();
+    for step in 0..60 {
+        net.now = net.now + Duration::from_millis(500);
+        net.send(BOB, trickle, &buy(peer));
+        calls.extend((0..15).map(|_| net.send(ALICE, wallet, &buy(peer))));
+        // The peer's header comes a block late.
+        let made = (step % half_seconds_a_block == 0).then(|| net.make_block(1));
+        net.block(0);
+        made.into_iter().for_each(|block| _ = net.execute(1, block));
+    }
+    net.settle();
+    calls.into_iter().any(|call| net.outcomes(call).iter().any(|outcome| outcome.verdict == BUSY))
+}
+
+/// Bug 1000.
+#[test]
+fn a_peer_is_in_trouble_if_it_acknowledges_late_and_not_if_its_clocks_are_wrong() {
+    for clock_error_s in [-3_600, -10, 0, 10] {
+        assert!(!is_ever_busy(clock_error_s, 1) && !is_ever_busy(clock_error_s, 4), "{clock_error_s} s");
+    }
+    assert!(is_ever_busy(0, 14) && is_ever_busy(-10, 14));
+}
+
 /// Bug 1000. A subnet that cannot certify makes only empty blocks, and its links take a while to come back after any outage.
 #[test]
 fn only_running_time_counts_against_a_peer_and_one_that_is_down_is_still_found() {

@@ -234,6 +234,7 @@ impl Router {
             paces,
             recent_forwards,
             placed_forwards,
+            timed_slices,
             // Only the opening and the closing of a block change these.
             time: _,
             running: _,
@@ -247,6 +248,7 @@ impl Router {
                 && streams.is_empty()
                 && lanes.is_empty()
                 && liveness.is_empty()
+                && timed_slices.is_empty()
                 && last_turns.is_empty()
                 && paces.is_empty()
                 && recent_forwards.is_empty()

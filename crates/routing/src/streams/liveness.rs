@@ -16,16 +16,25 @@ use tess_protocol::{SubnetId, TenantId, Time};
 
 use crate::bounds::{PROBE_AFTER, SILENCE_MAX};
 use crate::router::SubnetCounters;
-use crate::{Account, BlockContext, Router};
+use crate::{Account, BlockContext, Router, StreamHead};
 
 /// What has lately come from one subnet.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SubnetLiveness {
-    /// The time of its newest header that moved a stream, or when an idle stream to it was next used. A subnet that
-    /// is slow falls behind by this measure, though it never falls silent. It moves on while this subnet stands still.
+    /// The latest of three times: when it promptly acknowledged [`TimedSlices`], the date of its newest header that moved a stream,
+    /// and when an idle stream to it was next used. So its clocks can speak for it, but never against it. A subnet that is slow
+    /// falls behind by this measure, though it never falls silent. It moves on while this subnet stands still.
     heard_at: Time,
     /// Rule `realign.proof`. A digest of the question with which the operator began to realign its streams, until a proof is shown. Otherwise 0.
     pub(crate) open_question: u64,
+}
+
+/// Slices whose acknowledgement is being timed, by this subnet's running time. When it comes, those that were sent since are next.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TimedSlices {
+    /// The number after the last.
+    end: u64,
+    since: Time,
 }
 
 /// Rule `waiting.outage`. The tenants whose chains an outage may have stopped. Those whose numbers differ by 64 share a bit, so
@@ -113,9 +122,20 @@ impl Router {
         outage
     }
 
-    /// `time` is that of the subnet's header.
-    pub(crate) fn note_heard(&mut self, subnet: SubnetId, time: Time) {
-        let heard_at = self.heard_at(subnet).max(time.min(self.counters.time));
+    /// `date` is that of the subnet's header, which has moved the streams to `head`.
+    pub(crate) fn note_heard(&mut self, subnet: SubnetId, date: Time, head: &StreamHead) {
+        let SubnetCounters { timed_slices, running, time, .. } = &mut self.counters;
+        let (mut heard_at, timed) = (date.min(*time), timed_slices.get(&subnet).copied());
+        // A realignment may have lowered `sent`.
+        if timed.is_none_or(|timed| head.acknowledged >= timed.end.min(head.sent)) {
+            if timed.is_some_and(|timed| running.since(timed.since) < SILENCE_MAX) {
+                heard_at = *time;
+            }
+            timed_slices.remove(&subnet);
+            let next = TimedSlices { end: head.sent, since: *running };
+            timed_slices.extend((head.acknowledged < head.sent).then_some((subnet, next)));
+        }
+        let heard_at = heard_at.max(self.heard_at(subnet));
         self.counters.liveness.entry(subnet).or_default().heard_at = heard_at;
     }
 
@@ -123,6 +143,8 @@ impl Router {
     pub(crate) fn note_sending(&mut self, subnet: SubnetId) {
         if self.has_acknowledged_all(subnet) {
             self.counters.liveness.entry(subnet).or_default().heard_at = self.counters.time;
+            let end = self.streams.get(&subnet).map_or(0, |head| head.sent) + 1;
+            self.counters.timed_slices.insert(subnet, TimedSlices { end, since: self.counters.running });
         }
     }
 }

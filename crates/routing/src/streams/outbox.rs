@@ -146,7 +146,7 @@ impl BlockContext {
             self.free_slices(source, head.acknowledged);
         }
         if head != before {
-            self.router.note_heard(source, certified.endorsement.header.time);
+            self.router.note_heard(source, certified.endorsement.header.time, &head);
             self.router.streams.insert(source, StreamHead { peers_outage: contents.head.outage, ..head });
             self.streams.outboxes.entry(source).or_default();
         }
