@@ -29,7 +29,7 @@ impl Build for Rogue {
         let key_store = config.key_store.clone();
         let (replica, mut workers) = tess_replica::open(config, disk, now)?;
         if self.miscompute.get() {
-            workers = tess_liar::miscompute_from(Height::GENESIS, workers);
+            workers = tess_liar::miscompute_from(Height::GENESIS, 1, workers);
         }
         if self.other_rules.get() {
             workers = tess_liar::follow_other_rules_from(Height::GENESIS, workers);

@@ -111,10 +111,15 @@ impl Sim {
 
     /// Restarts them, to get the state wrong once, at the first block that is new to the subnet.
     pub fn miscompute(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.miscompute_often(nodes, 1);
+    }
+
+    /// The same, but they get it wrong again when they repair themselves, so many times in all.
+    pub fn miscompute_often(&mut self, nodes: impl IntoIterator<Item = usize>, times: u32) {
         for number in nodes {
             self.kill([number]);
             let node = &mut self.nodes[number];
-            node.miscomputes_from = Some(self.observer.notarized(node.identity.node.subnet).next());
+            node.miscomputes_from = Some((self.observer.notarized(node.identity.node.subnet).next(), times));
             node.may_diverge = true;
             self.boot(number);
         }

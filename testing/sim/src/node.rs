@@ -36,7 +36,7 @@ pub(crate) struct Node {
     /// The machines that had its seat before it.
     pub(crate) leavers: Vec<usize>,
     /// For its next start.
-    pub(crate) miscomputes_from: Option<Height>,
+    pub(crate) miscomputes_from: Option<(Height, u32)>,
     /// For its next start.
     pub(crate) other_rules_from: Option<Height>,
     /// From being made to miscompute until it has been seen to recover.

@@ -192,8 +192,8 @@ impl Sim {
         }
         let (replica, mut workers) =
             opened.unwrap_or_else(|error| panic!("restart: node {number} would not start: {error}"));
-        if let Some(height) = node.miscomputes_from.take() {
-            workers = tess_liar::miscompute_from(height, workers);
+        if let Some((height, times)) = node.miscomputes_from.take() {
+            workers = tess_liar::miscompute_from(height, times, workers);
         }
         if let Some(height) = node.other_rules_from.take() {
             workers = tess_liar::follow_other_rules_from(height, workers);

@@ -35,6 +35,10 @@
 //!   makes the blocks empty. The dispute ends when n - f nodes agree on a later height, whose certificate
 //!   covers the disputed ones.
 //!
+//! The peers first get four heights to repair themselves, or 2 s, since no height follows a stop. A fault may
+//! also strike again during a repair. So while over f peers differ, the node executes the blocks again after
+//! 4 s, and then at intervals that double.
+//!
 //! **`epoch.compared`.** A node sends everyone its header of the last block, or of any other stop, unsigned.
 //! It chooses that header under `signer.stop` only once a quorum has computed the same. A node that has
 //! computed wrongly can so repair itself first.
@@ -70,6 +74,10 @@ const CATCHING_UP_FOR: Duration = Duration::from_secs(1);
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// Rule `headers.sign`. When all nodes have CPU to spare, the last share comes within this time of a quorum's.
 const LAST_SHARES_WAIT: Duration = Duration::from_millis(3);
+/// Rule `headers.wrong`. The peers' time to repair themselves, if too few heights follow.
+const DISSENT_WAIT: Duration = Duration::from_secs(2);
+/// Rule `headers.wrong`. The wait between repeated repairs doubles up to about an hour.
+const REPAIR_DOUBLINGS_MAX: u32 = 10;
 /// For clients and peers that ask for a recent height: nearly a minute of the quickest rounds.
 const CERTIFICATES_KEPT: usize = 1024;
 /// Rule `serve.current`. The limit on staleness follows the slowest of so many rounds.
@@ -158,8 +166,12 @@ impl Tally {
 /// What this replica has done about headers that differ from its own, since its last certificate.
 #[derive(Default)]
 struct Divergence {
-    /// The last repair that was begun.
+    /// The dearest repair that was begun.
     tried: Option<Repair>,
+    /// How many were begun only because the dissent had lasted.
+    repeats: u32,
+    /// While more than f peers differ from the present state: since when, and when that next calls for a step.
+    dissent: Option<(Time, Time)>,
     /// From when a repair is asked for until the state has been replaced. Nothing is signed meanwhile.
     is_repairing: bool,
     is_disputed: bool,
@@ -168,7 +180,7 @@ struct Divergence {
 }
 
 /// Rule `headers.wrong`. The ways to put a state right, the cheaper first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Repair {
     /// Execute the blocks since the newest certified state again.
     Reexecute,
@@ -535,7 +547,7 @@ impl Certifier {
         } else {
             ripe.into_iter().filter_map(|header| self.certify(now, header)).collect()
         };
-        events.extend(self.diverged.take().or_else(|| self.heed_dissent()));
+        events.extend(self.diverged.take().or_else(|| self.heed_dissent(now)));
         events
     }
 
@@ -629,8 +641,9 @@ impl Certifier {
     /// Rule `headers.wrong`. If more than f peers sign other headers, this replica's cannot be certified, and one of them is no
     /// liar. With a bare quorum up there will be no certificate at all until the wrong replica is repaired. Any
     /// replica may be that one, so each executes the blocks again.
-    fn heed_dissent(&mut self) -> Option<CertifierEvent> {
+    fn heed_dissent(&mut self, now: Time) -> Option<CertifierEvent> {
         let (me, faults) = (self.me, self.faults());
+        let since = self.divergence.dissent.take().map_or(now, |(since, _)| since);
         let (ours, tally) = self.uncertified.values().find_map(|ours| {
             let tally = self.tallies.get(&ours.height)?;
             (tally.peers_signing(me, |header| header != ours) > faults).then_some((*ours, tally))
@@ -647,7 +660,13 @@ impl Certifier {
             return Some(self.begin(Repair::Reexecute));
         };
         // The peers need time to repair themselves too, and to sign a later height.
-        if self.executed.above(height) < UNCERTIFIED_TOLERATED {
+        let repeat_at = match self.divergence.impassable {
+            Some(_) => Time::NEVER,
+            None => since + DISSENT_WAIT * (2 << self.divergence.repeats.min(REPAIR_DOUBLINGS_MAX)),
+        };
+        let is_early = now < since + DISSENT_WAIT;
+        self.divergence.dissent = Some((since, if is_early { since + DISSENT_WAIT } else { repeat_at }));
+        if is_early && self.executed.above(height) < UNCERTIFIED_TOLERATED {
             return None;
         }
         if !std::mem::replace(&mut self.divergence.is_disputed, true) {
@@ -660,18 +679,27 @@ impl Certifier {
         // Except at a stop, peers that leave their root unsigned doubt it themselves, and may need this replica's state.
         let is_upheld = self.last_header.is_some() || tally.shares.keys().any(|header| header.root == theirs);
         let is_outvoted = agreeing <= faults && rivals > faults && is_upheld;
-        (is_outvoted && tried == Repair::Reexecute).then(|| self.begin(Repair::Refetch))
+        if is_outvoted && tried == Repair::Reexecute {
+            return Some(self.begin(Repair::Refetch));
+        }
+        (now >= repeat_at).then(|| {
+            probe!("recovery: a repair is repeated");
+            self.divergence.repeats += 1;
+            self.begin(Repair::Reexecute)
+        })
     }
 
     fn begin(&mut self, repair: Repair) -> CertifierEvent {
-        (self.divergence.tried, self.divergence.is_repairing) = (Some(repair), true);
+        let Divergence { tried, is_repairing, dissent, .. } = &mut self.divergence;
+        (*tried, *is_repairing, *dissent) = ((*tried).max(Some(repair)), true, None);
         self.uncertified.clear();
         (self.own_share, self.last_header) = (None, None);
         CertifierEvent::Diverged(repair)
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.resend_at().min(self.waits_until).min(self.signed.deadline())
+        let dissent = self.divergence.dissent.map_or(Time::NEVER, |(_, step_at)| step_at);
+        self.resend_at().min(self.waits_until).min(self.signed.deadline()).min(dissent)
     }
 
     fn resend_at(&self) -> Time {

@@ -162,6 +162,25 @@ fn a_node_that_is_wrong_twice_in_a_bare_quorum_fetches_the_state_again() {
     assert!((1..3).all(|node| metric(&sim, node, "tess_states_distrusted_total") == 0));
 }
 
+/// Bug 3661.
+#[test]
+fn a_node_in_a_bare_quorum_goes_on_repairing_itself_however_often_it_goes_wrong() {
+    for (nodes, times) in [(4, 2), (4, 3), (4, 5), (7, 4)] {
+        let (mut sim, cell) = with_saved_calls(nodes);
+        let nodes = usize::from(nodes);
+        sim.kill(nodes - nodes / 3..nodes);
+
+        sim.miscompute_often([0], times);
+
+        let is_mended = |sim: &Sim| {
+            metric(sim, 0, "tess_states_distrusted_total") >= u64::from(times)
+                && sim.status(0).unwrap().phase == Phase::Serving
+        };
+        assert!(sim.run_until(120 * SECOND, is_mended), "{times} times\n{}", sim.describe());
+        assert_eq!(add(&mut sim, cell, 1), SAVED + 1);
+    }
+}
+
 #[test]
 fn a_fault_in_every_disks_reads_at_once_deletes_nothing() {
     let (mut sim, cell) = with_saved_calls(4);

@@ -215,6 +215,27 @@ fn a_bare_quorum_hands_over_though_one_of_it_first_computes_a_wrong_root() {
     }
 }
 
+/// Bug 3661. No block follows an epoch's last, so a repair that waits for further heights would wait for ever.
+#[test]
+fn a_bare_quorum_hands_over_though_one_of_it_computes_a_wrong_root_again() {
+    for (step, restarts) in (0..8).flat_map(|step| [(step, false), (step, true)]) {
+        let mut sim = quick(1, 4);
+        let cell = sim.install_probe(0, 1);
+        sim.kill([3]);
+        let epoch = sim.begin_handover(0, Some(&[]));
+        sim.run_for(step * Duration::from_millis(40));
+
+        sim.miscompute_often([0], 2);
+        if restarts {
+            sim.run_for(Duration::from_millis(100));
+            sim.miscompute([0]);
+        }
+
+        assert_serving(&mut sim, 0..3, epoch, 20 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 1);
+    }
+}
+
 #[test]
 fn a_leaver_that_alone_has_the_last_certificate_hands_it_on_after_a_restart() {
     let mut sim = Sim::subnet_of(4);
