@@ -702,8 +702,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3440 | [a subnet that split raised no alarm](bug-3440-a-split-without-an-alarm.md) |
 | 3520 | [one block's use of a row ended the later blocks' reservations of it](bug-3520-a-use-ended-later-reservations.md) |
 | 3521 | [spills filled the index with dead twigs](bug-3521-spills-filled-the-index-with-dead-twigs.md) |
+| 3544 | [requests waited behind a crowd that leaves](bug-3544-requests-wait-behind-a-crowd-that-leaves.md) |
 | 3540 to 3543 | [what a gateway's workers did badly](bug-3540-one-worker-took-its-gateway-with-it.md) |
-| 3544 | [requests wait behind a crowd that leaves](bug-3544-requests-wait-behind-a-crowd-that-leaves.md) (open) |
 | 3580 | [admission took ordinary waits for a queue](bug-3580-the-window-took-waits-for-a-queue.md) |
 | 3600 | [a restore from before a family came left its names refused](bug-3600-a-restore-from-before-a-family.md) |
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
@@ -712,11 +712,27 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4004 | [after a restore, an order that was submitted again deleted another cell](bug-4004-an-old-order-deleted-a-new-cell.md) |
 | 4006 | [a tenant's keys made `tess backup` and `tess restore` fill the disk](bug-4006-deep-keys-made-a-download-endless.md) |
 | 4032 | [one governor brought a suspended tenant to another subnet, unsuspended and with its old quotas](bug-4032-one-governor-revived-a-tenant.md) |
+| 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) |
+| 4034 | [one address's dials made a gateway kill its workers](bug-4034-a-burst-of-dials-killed-workers.md) |
+| 4035 | [a reader without a key filled every node's disk](bug-4035-a-reader-filled-every-disk.md) |
+| 4036 | [a `Host` header claimed any address](bug-4036-a-host-header-claims-an-address.md) |
+| 4038 | [a conversion under load filled a disk that had the room that it asked for](bug-4038-a-conversion-filled-the-disk.md) |
 | 4040 | [a checkpoint that could not start a thread crashed every node](bug-4040-a-checkpoint-without-a-spare-thread.md) |
+| 4041 | [idle connections took the store's files](bug-4041-idle-connections-took-the-stores-files.md) |
+| 4042 | [one worker that could not be replaced ended its gateway](bug-4042-one-worker-ended-its-gateway.md) |
+| 4043 | [values of over 8 KiB took a node's memory to six times its budget](bug-4043-large-values-pinned-the-memory.md) |
 | 4046 | [wipes in turn raised the suspicion of a restore for good](bug-4046-wipes-in-turn-raised-a-suspicion.md) |
 | 4044 | [a node with a store of version 15 or 16 fetched a snapshot for ever](bug-4044-an-old-store-fetched-for-ever.md) |
 | 4061 | [after one interrupted refresh, each later one reported success, and the backup was refused](bug-4061-an-interrupted-refresh-spoilt-later-ones.md) |
 | 4063 | [a newer `tess` replaced a backup by one that its network could not restore](bug-4063-a-newer-tess-replaced-a-usable-backup.md) |
+| 4050 | [a short loss of packets stranded the calls that a far node had admitted](bug-4050-a-lost-batch-stranded-its-calls.md) |
+| 4051 | [a stream stopped if only a far node could reach the other subnet](bug-4051-a-stream-stopped-behind-a-far-node.md) |
+| 4080 | [a restart after a rush took too long, and too much memory (partly open)](bug-4080-a-restart-after-a-rush.md) |
+| 4081 | [a gateway that was asked for 3,000 connections took 16](bug-4081-a-gateway-took-16-connections-of-3000.md) |
+| 4082 | [an idle gateway evicted its only reader](bug-4082-an-idle-gateway-evicted-its-only-reader.md) |
+| 4083 | [a stopping gateway dropped requests for the time](bug-4083-a-stopping-gateway-dropped-requests-for-the-time.md) |
+| 4084 | [slow UDP was preferred to quick TCP](bug-4084-slow-udp-was-preferred-to-quick-tcp.md) |
+| 4085 | [a conversion asked for room for rows that had been deleted](bug-4085-a-conversion-asked-room-for-deleted-rows.md) |
 | 4090 | [a test let go of a port, and bound it later](bug-4090-a-port-was-let-go.md) |
 | 4003 | [data folders that went back by copy gave a name a second cell, which hid the first](bug-4003-a-copied-folder-gave-a-name-two-cells.md) |
 | 4019 | [a restore gave a name two cells, if its family had been deleted and set up elsewhere](bug-4019-a-family-that-was-set-up-anew.md) |
@@ -727,3 +743,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4200 | [a restored subnet certified a reply to a call that it had never taken](bug-4200-a-verdict-on-a-lost-call.md) |
 | 4201 | [a restore of one subnet gave calls on another a second verdict](bug-4201-two-verdicts-on-a-sound-subnet.md) |
 | 4202 | [an answer from the lost time made a deleted cell drop the answer to a new call](bug-4202-a-lost-answer-ended-a-new-wait.md) |
+| 4360 | [a scrub read no segment's directory](bug-4360-a-scrub-read-no-directory.md) |

@@ -45,6 +45,8 @@ use crate::search::Search;
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Rule `streams.spread`. One maker in this many asks for a stream that has a carrier, which bounds what a lying one can delay.
 const TURN_BLOCKS: u64 = 3;
+/// Rule `streams.carriers`. What a node holds is stranded once no block has moved the stream for this long, and so many heights.
+const STRANDED_AFTER: (Duration, u64) = (PROBE_INTERVAL, 16);
 /// Rule `streams.bounds`. How many probes a second are answered.
 const PROBES_ANSWERED: RateLimiter = RateLimiter::new(1, Duration::from_secs(1));
 
@@ -59,6 +61,10 @@ pub(crate) struct Source {
     pub(crate) offered_bytes: usize,
     /// The last executed block that took a slice.
     taken_at: Option<Height>,
+    /// Since when this node has held something that would move the stream, while no block has.
+    holding_since: Option<(Time, Height)>,
+    /// Whether that has lasted so long that this node should carry it.
+    pub(crate) is_stranded: bool,
     /// A slice that could not be decoded (rule `slices.whole`).
     undecodable: Option<u64>,
     /// Whether execution has refused a parcel under rule `slices.stamps`, and neither stream has moved since.
@@ -101,6 +107,8 @@ impl Source {
             sent: 0,
             offered_bytes: 0,
             taken_at: None,
+            holding_since: None,
+            is_stranded: false,
             undecodable: None,
             is_out_of_line: false,
             links: partners.clone().map(|partner| (partner, Link::default())).collect(),
@@ -190,6 +198,18 @@ impl Source {
         }
         let progress = self.executed_progress();
         self.links.values_mut().for_each(|link| link.held.retain(|held| !progress.has_passed(&held.span)));
+        if has_moved {
+            (self.holding_since, self.is_stranded) = (None, false);
+        }
+    }
+
+    /// Rule `streams.carriers`. To be called after each block, also before the stream has a head.
+    pub(crate) fn review_held(&mut self, now: Time, executed: Height) {
+        let holds_news = self.best_after(now, &self.executed_progress()).is_some();
+        self.holding_since = holds_news.then(|| self.holding_since.unwrap_or((now, executed)));
+        self.is_stranded = self.holding_since.is_some_and(|(since, from)| {
+            now.since(since) >= STRANDED_AFTER.0 && executed.above(from) >= STRANDED_AFTER.1
+        });
     }
 
     /// Rule `epoch.slices`. Newcomers have yet to fetch the state, so they count as failed before they have cost a turn.

@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -238,7 +239,9 @@ impl Connection {
     fn read_datagrams(&mut self, now: Instant, common: &mut Common, core: &mut ScheduledCore) -> Result<()> {
         for _ in 0..DATAGRAMS_A_TURN {
             let Some(datagrams) = self.datagrams.as_mut().filter(|it| it.is_readable) else { break };
-            let Received::Genuine(parcel) = datagrams.read(now, common.emulator.delay_to(self.peer))? else {
+            let Received::Genuine(parcel) =
+                datagrams.read(now, common.emulator.delay_to(self.peer), self.socket.as_fd())?
+            else {
                 continue;
             };
             count_read(&mut self.reads, self.peer, core);

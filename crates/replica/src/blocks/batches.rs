@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tess_crypto::SecretKey;
+use tess_failpoints::probe;
 use tess_ingress::{Pool, Sealer};
 use tess_peers::{PeerHealth, Peers};
 use tess_protocol::{Batch, BatchId, Block, Epoch, Height, Identity, NodeIndex, NodeSet, Subnet, Time};
@@ -225,6 +226,10 @@ impl Batches {
         out: &mut Outbox,
     ) {
         self.pool.expire(now);
+        for (lacking, batch) in self.pool.take_resends(now) {
+            probe!("batches: an author sends a batch again");
+            lacking.iter().for_each(|peer| out.tell(peer, PeerMessage::Batch(batch.clone())));
+        }
         let mut unchecked = self.pool.take_unchecked(now).into_iter();
         let calls: usize = unchecked.as_slice().iter().map(|batch| batch.check_count()).sum();
         let calls_max = calls.div_ceil((calls / JOB_CALLS_MIN).clamp(1, VerifierWorker::COUNT - 1));

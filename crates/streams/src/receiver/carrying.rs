@@ -11,6 +11,9 @@
 //! node whose votes are overdue, or that is catching up, are spread over the others. Nodes need not agree on
 //! carriers, since a slice that comes twice is ignored.
 //!
+//! A node also carries a stream for which it has held something for 2 s and 16 heights, while no block has
+//! moved that stream. It may have the only link, and be too far from its peers to win a turn.
+//!
 //! A carrier renews its credit as soon as that is spent, at most once for each executed block. When its calls
 //! are due for a block (`batches.seal`), it checks its new slices and seals them in a second batch. That
 //! batch has at most the node's part of 640 KiB for each 50 ms of the pace, and this limit is between 32 and
@@ -63,6 +66,10 @@ impl StreamReceiver {
             let is_own = |id: &SubnetId| carrier(*id, self.me.subnet, nodes, present) == Some(self.me.index);
             self.carried.extend(self.sources.keys().copied().filter(is_own));
         }
+        let is_left = |id: &SubnetId| self.sources[id].is_stranded && !self.carried.contains(id);
+        let stranded = Vec::from_iter(self.sources.keys().copied().filter(is_left));
+        probe!("streams: a node carries what no maker has taken", !stranded.is_empty());
+        self.carried.extend(stranded);
         self.holds_carried = self.carried.iter().any(|id| self.sources[id].holds_slices());
     }
 

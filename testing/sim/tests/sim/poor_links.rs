@@ -1,11 +1,13 @@
 //! Streams over links that are thin or cut.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use probe::{Message, Op};
 use tess_protocol::{CellId, NodeIndex, NodeSet, decode, encode};
 use tess_replica::PeerMessage;
-use tess_sim::{LinkModel, Setup, Sim};
+use tess_sim::{LinkModel, Sending, Setup, Sim};
 
 use crate::stories::{SECOND, add_at};
 
@@ -84,4 +86,74 @@ fn one_link_between_two_subnets_is_found_and_kept() {
         assert!(sim.run_until(limit * SECOND, |_| matches!(call.answer(), Some(Ok(_)))));
         sim.run_for(30 * SECOND);
     }
+}
+
+/// No block of this node's is ever in time, and other calls keep its subnet's rounds quick.
+fn is_answered_beside_a_far_node(sim: &mut Sim, busy: CellId, is_answered: impl Fn() -> bool) -> bool {
+    (0..600).any(|_| {
+        let client = sim.new_client();
+        sim.begin_call(&client, busy, "add", &1u64);
+        sim.run_for(SECOND / 40);
+        is_answered()
+    })
+}
+
+fn hold_proposal(sending: &mut Sending, far: usize) {
+    if sending.from == far
+        && matches!(sending.message, PeerMessage::Consensus(_, tess_consensus::Message::Proposal(_)))
+    {
+        sending.held_for = 2 * SECOND;
+    }
+}
+
+/// Bug 4051.
+#[test]
+fn one_link_is_enough_though_the_node_at_its_end_wins_no_turn() {
+    for far in [0, 4] {
+        let mut sim = Sim::new(two_subnets_of(4));
+        let (cells, client) = ([sim.install_probe(0, 1), sim.install_probe(1, 1)], sim.new_client());
+        sim.meddle(move |sending| {
+            hold_proposal(sending, far);
+            if matches!(sending.message, PeerMessage::Stream(_)) {
+                let is_reached = |to: &NodeIndex| sending.from % 4 == 0 && to.0 == 0;
+                sending.to = NodeSet::from_iter(sending.to.iter().filter(is_reached));
+            }
+        });
+
+        for _ in 0..2 {
+            let call = sim.begin_call(&client, cells[0], "run", &add_at(cells[1]));
+            let is_answered = || matches!(call.answer(), Some(Ok(_)));
+            assert!(is_answered_beside_a_far_node(&mut sim, cells[far / 4], is_answered), "node {far}");
+        }
+    }
+}
+
+/// Bug 4050.
+#[test]
+fn a_batch_whose_copies_were_lost_is_sent_again_by_a_node_that_wins_no_turn() {
+    let mut sim = Sim::subnet_of(4);
+    let cell = sim.install_probe(0, 1);
+    let (lost, are_named) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(0)));
+    let (seen, named) = (lost.clone(), are_named.clone());
+    sim.meddle(move |sending| {
+        hold_proposal(sending, 0);
+        let mut lost = seen.borrow_mut();
+        match &sending.message {
+            PeerMessage::Batch(batch) if sending.from == 0 => {
+                if lost.is_empty() {
+                    lost.push((batch.id(), sending.at));
+                }
+                if lost[0].0 == batch.id() && sending.at.since(lost[0].1) < SECOND / 2 {
+                    sending.to = NodeSet::EMPTY;
+                }
+            }
+            PeerMessage::Consensus(_, tess_consensus::Message::Proposal(it)) if sending.from != 0 => {
+                *named.borrow_mut() +=
+                    lost.iter().filter(|(id, _)| it.block.payload.batches.contains(id)).count()
+            }
+            _ => {}
+        }
+    });
+
+    assert!(is_answered_beside_a_far_node(&mut sim, cell, || *are_named.borrow() > 0), "{:?}", lost.borrow());
 }

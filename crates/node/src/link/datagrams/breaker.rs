@@ -14,6 +14,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(16);
 /// A path is full or closed if a report is this much later than the quickest. Three probes leave in that time.
 const LATENESS_MAX: Duration = Duration::from_millis(500);
+/// A path is no use if its quickest round trip is a quarter and this much longer than the stream's. The margin is for the two
+/// processes' own delays, which the kernel's figure lacks.
+const DETOUR_MAX: Duration = Duration::from_millis(100);
 /// It is full if it loses more than one in so many of the datagrams between two reports, and more than a few.
 const LOSS_ONE_IN: u64 = 20;
 const FEW_LOST: u64 = 3;
@@ -40,6 +43,8 @@ pub(super) struct Breaker {
     began: Instant,
     /// The least that has been seen.
     round_trip: Option<Duration>,
+    /// Whether the stream beside it was much quicker, at the last report.
+    is_detour: bool,
     probe_at: Instant,
     /// When the first probe since the last report left.
     unanswered_since: Option<Instant>,
@@ -56,6 +61,7 @@ impl Breaker {
         Self {
             began: now,
             round_trip: None,
+            is_detour: false,
             probe_at: now,
             unanswered_since: None,
             counts: (0, 0),
@@ -74,8 +80,9 @@ impl Breaker {
         Some(Probe((now - self.began).as_micros() as u64))
     }
 
-    /// A peer that lies here only chooses how it is sent its own messages.
-    pub(super) fn receive(&mut self, now: Instant, Report { probe, sent, received }: Report) {
+    /// A peer that lies here only chooses how it is sent its own messages. `of_stream` is the round trip of the TCP connection.
+    pub(super) fn receive(&mut self, now: Instant, report: Report, of_stream: Option<Duration>) {
+        let Report { probe, sent, received } = report;
         if sent <= self.counts.0 {
             return;
         }
@@ -84,6 +91,7 @@ impl Breaker {
         let (sent_before, received_before) = std::mem::replace(&mut self.counts, (sent, received));
         let lost = (sent - sent_before).saturating_sub(received.saturating_sub(received_before));
         self.unanswered_since = None;
+        self.is_detour = of_stream.is_some_and(|it| least > it + it / 4 + DETOUR_MAX);
         if lost > FEW_LOST.max((sent - sent_before) / LOSS_ONE_IN) || round_trip > least + LATENESS_MAX {
             self.trip(now);
         }
@@ -92,7 +100,9 @@ impl Breaker {
     pub(super) fn is_usable(&self, now: Instant) -> bool {
         let is_answering =
             |least| self.unanswered_since.is_none_or(|since| now - since < least + LATENESS_MAX);
-        now >= self.rests_until && self.round_trip.is_some_and(|it| it >= ROUND_TRIP_MIN && is_answering(it))
+        now >= self.rests_until
+            && !self.is_detour
+            && self.round_trip.is_some_and(|it| it >= ROUND_TRIP_MIN && is_answering(it))
     }
 
     /// Whether a message of so many bytes may go as datagrams. If one is too large, those after it must not overtake it.
@@ -122,13 +132,17 @@ mod tests {
     /// Offers a message of so many datagrams every 10 ms for 100 s. The `path` is told the time, and gives its round trip and how many
     /// datagrams in 1,000 it loses. Returns for how many seconds datagrams were used, and how many probes were sent.
     fn play(datagrams: u64, path: impl Fn(u64) -> (u64, u64)) -> (f64, u64) {
+        play_beside(None, datagrams, path)
+    }
+
+    fn play_beside(stream_ms: Option<u64>, datagrams: u64, path: impl Fn(u64) -> (u64, u64)) -> (f64, u64) {
         let began = Instant::now();
         let (mut breaker, mut reports) = (Breaker::new(began), VecDeque::<(u64, Report)>::new());
         let (mut sent, mut lost_thousandths, mut used, mut probes) = (0, 0, 0, 0);
         for ms in (0..100_000).step_by(10) {
             let (now, (round_trip_ms, loss)) = (began + Duration::from_millis(ms), path(ms / 1_000));
             while let Some((_, report)) = reports.pop_front_if(|(due, _)| *due <= ms) {
-                breaker.receive(now, report);
+                breaker.receive(now, report, stream_ms.map(Duration::from_millis));
             }
             if let Some(probe) = breaker.take_probe(now) {
                 (sent, probes) = (sent + 1, probes + 1);
@@ -148,6 +162,17 @@ mod tests {
         assert_eq!(play(3, |_| (170, 10)).0, 99.83);
         assert_eq!(play(3, |_| (30, 0)), (0.0, 1));
         assert!(matches!(play(3, |_| (170, 1_000)), (0.0, ..40)));
+    }
+
+    /// Bug 4084.
+    #[test]
+    fn a_path_that_is_much_slower_than_the_stream_is_not_used() {
+        let seconds = |(stream_ms, ms)| play_beside(Some(stream_ms), 3, |_| (ms, 0)).0.round();
+
+        assert_eq!(
+            [(4, 3_000), (4, 200), (170, 400), (170, 190), (400, 170)].map(seconds),
+            [0.0, 0.0, 0.0, 100.0, 100.0]
+        );
     }
 
     #[test]

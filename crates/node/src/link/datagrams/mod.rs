@@ -11,7 +11,7 @@
 //!
 //! A link is probed five times a second while it has such messages, and uses TCP while no answer comes. It
 //! also uses TCP for 2 to 64 s after it has lost a twentieth of its datagrams, been half a second late, or
-//! been offered over 2.5 MB a second.
+//! been offered over 2.5 MB a second. It never uses datagrams that are much slower than its TCP connection.
 
 mod breaker;
 mod parcels;
@@ -19,6 +19,7 @@ mod parcels;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::TcpStream;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -176,7 +177,12 @@ impl Datagrams {
     }
 
     /// Reads one datagram. `delay` is what the emulator adds to an answer, or `None` if it has cut the link. Fails if the peer has sent nonsense.
-    pub(super) fn read(&mut self, now: Instant, delay: Option<Duration>) -> Result<Received> {
+    pub(super) fn read(
+        &mut self,
+        now: Instant,
+        delay: Option<Duration>,
+        stream: BorrowedFd,
+    ) -> Result<Received> {
         let mut buffer = [0; DATAGRAM_BYTES_MAX];
         let datagram = match self.socket.recv(&mut buffer) {
             Ok(length) => &mut buffer[..length],
@@ -205,10 +211,25 @@ impl Datagrams {
                 let report = Report { probe, sent: number.saturating_add(1), received: self.received };
                 self.outgoing.push_back((now + delay, Outgoing::Whole(Body::Report(report))));
             }
-            Body::Report(report) => self.breaker.receive(now, report),
+            Body::Report(report) => {
+                self.breaker.receive(now, report, round_trip_of(stream).map(|it| it + 2 * delay))
+            }
         }
         Ok(Received::Genuine(None))
     }
+}
+
+/// The kernel's estimate for a TCP socket.
+#[allow(unsafe_code, reason = "no library that we use wraps this option")]
+fn round_trip_of(stream: BorrowedFd) -> Option<Duration> {
+    // SAFETY: the structure has only integers, and the kernel writes at most `length` bytes of it.
+    let (result, info) = unsafe {
+        let (mut info, mut length): (libc::tcp_info, _) =
+            (std::mem::zeroed(), size_of::<libc::tcp_info>() as _);
+        let option = (&raw mut info).cast();
+        (libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, option, &mut length), info)
+    };
+    (result == 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
 /// The messages of a parcel. Each follows its length, which is a little-endian `u32`.
