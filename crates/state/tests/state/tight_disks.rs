@@ -98,7 +98,7 @@ fn a_conversion_asks_for_no_room_for_rows_that_have_been_deleted() {
     disk.set_capacity(Some(disk.bytes_used() * 3 / 2 + 64 * MIB));
     assert!(matches!(block(&mut state, 1), Some(Error::NoRoomToConvert { .. })));
 
-    model.split_off(&vec![32]).keys().for_each(|key| _ = state.delete(key));
+    model.split_off(&vec![32]).keys().for_each(|key| state.delete(key));
 
     let last = (2..1_100).find(|version| block(&mut state, *version).is_none() && !has_old_segment(&disk));
     assert_holds(&mut open(&disk, 0).0, last.unwrap(), &model);
