@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry, NameDigest};
-use tess_protocol::import::{Import, Lineage};
+use tess_protocol::import::{Import, Lineage, LineageRow};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, TenantId, decode};
 
@@ -58,7 +58,7 @@ impl Manager {
 
     /// `None` if no import has recorded one here. It is there before the first cell, and then never changes.
     pub async fn lineage(&self) -> Result<Option<Lineage>, Error> {
-        self.row(Lineage::key(self.cell(0).tenant).into()).await
+        Ok(self.row(Lineage::key(self.cell(0).tenant).into()).await?.and_then(|row: LineageRow| row.lineage))
     }
 
     /// The member of that name, if it is on this subnet.

@@ -159,6 +159,42 @@ impl Lineage {
     }
 }
 
+/// What is stored under [`Lineage::key`].
+///
+/// A bridge reads this row before it posts any entry of an outbox, and it is the only such row that other clients do not need. So it
+/// also shuts out the bridges that would give a cell's entries other idempotency keys, whichever SDK the cell was built with.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LineageRow {
+    /// `None` if no import has recorded one.
+    pub lineage: Option<Lineage>,
+    /// Whether the tenant has had a cell here with a [`CellEntry::nth`]. No program from before version 18 can then decode the row.
+    pub has_counted_cells: bool,
+}
+
+/// As a count of departures, it is more than any row can hold.
+const HAS_COUNTED_CELLS: [u8; 4] = [0xff; 4];
+
+impl BorshSerialize for LineageRow {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match &self.lineage {
+            Some(lineage) if !self.has_counted_cells => lineage.serialize(writer),
+            lineage => (HAS_COUNTED_CELLS, lineage).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for LineageRow {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let first = <[u8; 4]>::deserialize_reader(reader)?;
+        let has_counted_cells = first == HAS_COUNTED_CELLS;
+        let lineage = match has_counted_cells {
+            true => Option::deserialize_reader(reader)?,
+            false => Some(Lineage::deserialize_reader(&mut io::Read::chain(&first[..], reader))?),
+        };
+        Ok(Self { lineage, has_counted_cells })
+    }
+}
+
 impl BorshSerialize for Lineage {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         self.0.serialize(writer)?;

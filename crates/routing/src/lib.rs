@@ -33,7 +33,7 @@ pub use queues::waiting::{Need, Remedy};
 pub use quotas::account::{Account, Usage};
 pub use quotas::warm::Fetch;
 pub use router::Router;
-pub use rows::catalog::{count_module_users, has_new_owners, note_migration_owners};
+pub use rows::catalog::{count_module_users, has_new_owners, note_counted_cell, note_migration_owners};
 pub use rows::cell_types::{MethodHistory, TimerCount, count_timers};
 pub use rows::cells::{CellHandle, CellRow};
 pub use rows::deletion::{GuestNonces, Life, Stage};

@@ -53,6 +53,7 @@ const STEPS: &[(u16, Step)] = &[
     (15, begin_census),
     (16, dated_slices::note_last_taken),
     (17, shorten_introductions),
+    (18, catalog::note_counted_cells),
 ];
 
 impl Migration<'_> {

@@ -10,7 +10,7 @@ use tess_crypto::Hash;
 use tess_execution::export as rows;
 use tess_protocol::api::ReadAt;
 use tess_protocol::catalog::{self, CellEntry, Family};
-use tess_protocol::import::{Lineage, Part};
+use tess_protocol::import::{Lineage, LineageRow, Part};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::migration::Migration;
@@ -66,7 +66,8 @@ impl SubnetReader<'_> {
         let leftovers = leftovers.collect::<Result<_>>()?;
         let entries = entries.iter().map(|(key, row)| Ok((catalog::number_in(key), decode(row)?)));
         let entries: BTreeMap<u32, CellEntry> = entries.collect::<Result<_>>()?;
-        let lineage = lineage.values().next().map(|row| decode(row)).transpose()?.unwrap_or_default();
+        let lineage = lineage.values().next().map(|row| decode::<LineageRow>(row)).transpose()?;
+        let lineage = lineage.and_then(|row| row.lineage).unwrap_or_default();
         let ancestry = Ancestry::read::<Malformed>(|key| Ok(ancestry.get(key).map(|row| row.to_vec())))?;
         let (incarnations, gaps) = (LastIncarnations::of(&ancestry), ancestry.gaps);
 

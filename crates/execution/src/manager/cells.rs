@@ -184,6 +184,9 @@ pub(super) fn add_to_catalog(ctx: &mut BlockContext, cell: CellId, entry: &CellE
     let now = ctx.time();
     ctx.state.write(&catalog::creation_time(cell), &now);
     count_module_users(&mut ctx.state, cell.tenant, &entry.module, 1);
+    if entry.nth > 0 {
+        tess_routing::note_counted_cell(&mut ctx.state, cell.tenant);
+    }
     if let Some(key) = entry.name.key(cell.tenant) {
         ctx.state.write(&key, &cell.number);
     }

@@ -12,7 +12,8 @@
 
 use tess_protocol::catalog::{self, CellEntry, CellName, FIRST_MEMBER_NUMBER, Family, Member};
 use tess_protocol::import::{
-    BeginImport, INSTALMENT_PARTS_MAX, Import, ImportStage, Instalment, LINEAGE_BYTES_MAX, Lineage, Part,
+    BeginImport, INSTALMENT_PARTS_MAX, Import, ImportStage, Instalment, LINEAGE_BYTES_MAX, Lineage,
+    LineageRow, Part,
 };
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{
@@ -67,7 +68,8 @@ impl Runner<'_> {
                 save(ctx, tenant, Import { export, parts: 0, stage: ImportStage::Loading });
             }
         }
-        let bytes = ctx.state.write(&Lineage::key(tenant), &lineage);
+        let row = ctx.state.read(&Lineage::key(tenant)).unwrap_or_default();
+        let bytes = ctx.state.write(&Lineage::key(tenant), &LineageRow { lineage: Some(lineage), ..row });
         ctx.charge_row(tenant, bytes);
         Ok(Answer::Replied(Vec::new()))
     }
@@ -253,7 +255,7 @@ impl Runner<'_> {
         }
         let (ctx, lineage) = (self.ctx(), Lineage::key(manager.tenant));
         // Version 13 recorded no lineage, and closed the tenant with a pass policy.
-        if ctx.state.get(&lineage).is_none() {
+        if ctx.state.read(&lineage).is_none_or(|row: LineageRow| row.lineage.is_none()) {
             ctx.set_pass_policy(manager.tenant, None);
         }
         ctx.state.delete(&lineage);

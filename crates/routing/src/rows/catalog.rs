@@ -3,6 +3,7 @@
 use tess_crypto::Hash;
 use tess_protocol::catalog::ModuleEntry;
 use tess_protocol::directory::Ownership;
+use tess_protocol::import::{Lineage, LineageRow};
 use tess_protocol::manager::Tenant;
 use tess_protocol::{CellId, TenantId, encode, keys};
 use tess_state::State;
@@ -32,4 +33,12 @@ fn owners_digest(state: &mut State, tenant: TenantId) -> Hash {
     let delegate = state.read(&keys::tenant(tenant)).map(|it: Tenant| it.owner);
     let handovers = state.read(&Ownership::key(tenant)).map_or(0, |it: Ownership| it.handovers);
     Hash::of(&encode(&(delegate, handovers)))
+}
+
+/// For a cell that has a `CellEntry::nth`. Bridges that would give its outboxes' entries other keys then refuse the tenant.
+pub fn note_counted_cell(state: &mut State, tenant: TenantId) {
+    let row: LineageRow = state.read(&Lineage::key(tenant)).unwrap_or_default();
+    if !row.has_counted_cells {
+        state.write(&Lineage::key(tenant), &LineageRow { has_counted_cells: true, ..row });
+    }
 }
