@@ -19,6 +19,9 @@ use super::{KeyId, Keyring, Stored, StoredKey, framed, name_of, unless_missing};
 
 /// The ids of the keys in packs begin with this. Any other key is from before version 17, and has a file of its own.
 const ID_PREFIX: &[u8; 4] = b"key2";
+/// A folder with the name of a key that no pack has. A program from before version 17 fails to read it, and so cannot take a person
+/// whose key is in a pack for one who has none, or say that it has erased them.
+const BARRIER: &str = "6b657932000000000000000000000001";
 /// A record is one sector, so a loss of power during an erasure cannot tear another.
 const RECORD_BYTES: usize = 512;
 const KEYS_MAX: usize = 256;
@@ -60,6 +63,7 @@ impl Keyring {
         let records = pack.records.lock();
         let is_busy = (2..KEYS_MAX).contains(&(records.len() / RECORD_BYTES));
         *turn = is_busy.then(|| Instant::now() + BUSY_INTERVAL);
+        fs::create_dir_all(self.folder.join(BARRIER))?;
         self.create(&name_of(pack.first), &records).and_then(|()| self.sync())
     }
 

@@ -378,3 +378,16 @@ fn a_person_who_is_destroyed_before_the_folder_is_restored_stays_erased() {
         [false, false, true]
     );
 }
+
+/// Bug 4320. Those programs read each file that is named as a key, and pass over one that is damaged, but over no other error.
+#[test]
+fn a_program_from_before_version_17_cannot_search_a_folder_that_has_packs() {
+    let (folder, keyring) = keyring();
+    keyring.key_of("ann").unwrap();
+
+    let files = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap());
+    let mut keys = files.filter(|it| u128::from_str_radix(it.file_name().to_str().unwrap(), 16).is_ok());
+
+    assert!(keys.any(|it| fs::read(it.path()).is_err_and(|error| error.kind() == ErrorKind::IsADirectory)));
+    assert_eq!(Vec::from_iter(keyring.persons().unwrap().into_iter().map(Result::unwrap)), ["ann"]);
+}
