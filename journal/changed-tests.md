@@ -1515,3 +1515,12 @@ A model that did not write these changes read them.
 |---|---|---|
 | The simulator's dead branch, a fault test | The observer judges a withheld message once, when it is sent ([seed 170500617](simulator.md#seed-170500617)) | It was wrong, and is as strict |
 | `states_that_waited_between_the_threads…` | It moved with its code, for bug 3660 | It has the same cases, but no longer computes the wait from a batch's time |
+
+## The bridge's pending and lost calls
+
+Nobody else has read these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_pending_call_outlasts_a_restart…` | After an absence of 95 s it expects 504, where it expected 202. It first shows 202 after 95 s with the bridge running, and across a short restart | That 202 was [bug 835](bugs/bug-835-pending-call-given-up.md): the bridge cannot tell this call from one that has ended |
+| `after_a_restore_the_bridge_calls_again…` | The bridge is started with `--lost-calls discard` after the restore | Going on unasked was [bug 4023](bugs/bug-4023-a-lost-order-could-only-be-paid-again.md) |

@@ -33,3 +33,8 @@ Likewise a cell that version 16 created after the last backup comes back as one 
 
 **Tests.** `bridge::renumbering`, all three of which failed before, and `payer::tests` for the keys of version 16.
 By hand, an entry that version 16's bridge had posted kept its key through `tess up` of version 17, an upgrade of its cell, and a bridge with a new folder.
+
+## A lost cell that comes back with other keys
+
+That is one without a name, one of version 16, or one that is deployed on another subnet. The bridge now notes, for each outbox in its settings, whose entries it has posted and at which block. If the cell has other keys and the chain lacks that block, it holds the outbox until the owner deletes the note. The test is `entries_are_held_if_a_restore_has_lost_the_cell_that_was_served`.
+It cannot notice if the settings are changed to name the cell in another way. [Bug 4015](bug-4015-an-older-bridge-charged-twice.md) has older bridges.

@@ -99,3 +99,7 @@ These held on real processes, with networks of one node:
 - 8,196 guests filled their half of a quota of 1 MiB, four of them by the trickle. The tenant moved twice with the same digest, and an old and a new guest could call after each move.
 
 No way was found round either case that cannot be fixed. The third that SECURITY.md had listed could be ended, and is [bug 3082](bug-3082-a-repeat-ran-beside-a-running-bridge.md).
+
+## Ending it in the cell
+
+No bridge can notice a repeat that neither its folder nor the chain shows. A cell can, if its caller passes a name for the order. The example `checkout` and the guide now do so. `a_basket_is_charged_once_though_the_store_or_the_chain_or_both_have_lost_it` shows one charge in each case. A cell that names its payments by `new_id` still rests on the bridge's store.

@@ -20,3 +20,13 @@ So a bridge that was away for 90 s cannot tell this call from the one in the tes
 | End it as 502 after such an absence, or after a time limit | That is the first bug again |
 | Search every subnet's queues and streams for its return stack | It needs a consistent cut of all subnets and tenants, and the subnet that keeps the cell busy is often down |
 | Keep a forwarded call's verdict until its client has fetched it | Clients that never return would fill the state |
+
+## It no longer promises what it cannot know
+
+A tester showed the 202, "will finish", 160 s after the call had ended. The options above miss one: answer 504, `unknown`, and go on asking, which is true of both calls.
+
+The store now has, for each accepted call, the block time until which the bridge has kept asking. It moves on with each answer, unless over 75 s of block time have passed since the last. The answer is 202 only while it moves. Block time is used, since a paused process or a restart cannot hide it.
+
+**Tests.** Both of those above. The first now also lets the replicas forget the call while the bridge runs, and it expects 504 after the absence, where it expected 202.
+
+**Cost.** The time is written with the store's next commit, about every 2 s while a call is pending. After an outage of the cell's own subnet of over 75 s, or with a `--timeout` that long, a call that will finish gets 504.

@@ -6,11 +6,10 @@
 //!
 //! Thousands of calls wait at once, and each future has room for its largest step. So the rare steps are in boxes.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -19,10 +18,10 @@ use serde_json::json;
 use tess_client::{Error, Receipt};
 use tess_execution::export as rows;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, Failure, Nonce, SignedCall, SubnetId, Verdict};
+use tess_protocol::{CellId, Failure, Nonce, SignedCall, Verdict};
 use tess_session::outcomes::{self, Method};
 use tess_session::{Session, values};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task;
 use tokio::time::sleep;
 
@@ -32,14 +31,14 @@ use super::disk;
 use super::former::{self, FormerStore};
 use super::freshness;
 use super::history::History;
+use super::lost_calls::LostCalls;
 use super::neighbours::{Question, Reply};
 use super::others::OtherStores;
 use super::request::{CallRequest, Digest};
+use super::rooms::{Room, Rooms};
 use super::store::{CellRecord, IdempotencyKey, OpenCall, Store, Summary, target_of};
 use super::upstream::Sessions;
 
-/// For each subnet and [`Purpose`], so that a stalled subnet holds up only its own calls.
-pub(super) const CALLS_MAX: usize = 4096;
 /// How often the replicas are asked about an accepted call that they turn away.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// By this long after a state was read, every replica that still takes calls has reached it.
@@ -55,8 +54,8 @@ pub(super) struct Calls {
     former: Vec<FormerStore>,
     others: OtherStores,
     history: History,
-    rooms: RefCell<HashMap<(SubnetId, Purpose), Arc<Semaphore>>>,
-    is_stopping: Cell<bool>,
+    lost: LostCalls,
+    rooms: Rooms,
     /// The calls under way that have idempotency keys, with the digests and the cells of their requests.
     keyed: RefCell<HashMap<String, (Digest, CellId, AnswerSender)>>,
 }
@@ -79,7 +78,7 @@ struct Place {
     calls: Rc<Calls>,
     key: Option<String>,
     answers: AnswerSender,
-    _room: Option<OwnedSemaphorePermit>,
+    _room: Option<Room>,
 }
 
 impl Calls {
@@ -89,8 +88,13 @@ impl Calls {
         cells: Rc<Cells>,
         store: Store,
         former: Vec<FormerStore>,
+        lost: LostCalls,
     ) -> Result<Rc<Self>> {
         session.client.drop_turned_away_calls();
+        store
+            .cells_with_kept_calls()?
+            .into_iter()
+            .for_each(|cell| session.client.leave_lost_nonces(cell, true));
         let mut left = store.open_calls()?;
         left.sort_by_key(|open| open.call.nonce());
         let calls = Rc::new(Self {
@@ -100,15 +104,17 @@ impl Calls {
             store,
             former,
             history: History::default(),
-            rooms: RefCell::default(),
-            is_stopping: Cell::default(),
+            lost,
+            rooms: Rooms::default(),
             keyed: RefCell::default(),
         });
-        for open in left {
-            let room = calls.room(open.call.cell().subnet, Purpose::Request);
+        for mut open in left {
+            let room = calls.rooms.take(open.call.cell(), Purpose::Request);
             let (place, sent) = (calls.place(open.key.clone(), open.call.cell(), room), calls.send(&open));
             task::spawn_local(async move {
                 let described = place.calls.cells.describe(&open.call.cell().to_string()).await.ok();
+                let has_key = open.key.is_some();
+                open.may_make_ids = described.as_ref().map_or(has_key, |it| it.module.may_make_ids(has_key));
                 let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
                 place.finish(open, method, sent).await;
             });
@@ -155,7 +161,7 @@ impl Calls {
         let full = || {
             Answer::error(StatusCode::SERVICE_UNAVAILABLE, "the bridge is full or stopping; nothing was sent")
         };
-        let room = self.room(cell.subnet, purpose).ok_or_else(full)?;
+        let room = self.rooms.take(cell, purpose).ok_or_else(full)?;
         let key = request.key.clone().map(|text| IdempotencyKey { text, digest: request.plain_digest() });
         let place = self.place(key, cell, Some(room));
         let answers = place.answers.subscribe();
@@ -163,18 +169,9 @@ impl Calls {
         Ok(Answers::UnderWay(answers))
     }
 
-    fn room(&self, subnet: SubnetId, purpose: Purpose) -> Option<OwnedSemaphorePermit> {
-        let mut rooms = self.rooms.borrow_mut();
-        let room = rooms.entry((subnet, purpose)).or_insert_with(|| Semaphore::new(CALLS_MAX).into());
-        room.clone().try_acquire_owned().ok().filter(|_| !self.is_stopping.get())
-    }
-
     /// Returns once no call is under way. No new one is taken meanwhile, or afterwards.
     pub(super) async fn drain(&self) {
-        self.is_stopping.set(true);
-        for room in self.rooms.take().into_values() {
-            _ = room.acquire_many(CALLS_MAX as u32).await;
-        }
+        self.rooms.close().await;
     }
 
     /// Whether an earlier request had this key, or a store cannot say.
@@ -205,7 +202,11 @@ impl Calls {
         let reused = || {
             Answer::bad_request("this Idempotency-Key has been used for another request; nothing was sent")
         };
-        request.matches(earlier, &self.session.sealing.keyring()?).then_some(()).ok_or_else(reused)
+        self.is_same(request, earlier).map_err(Answer::of_unreadable_store)?.then_some(()).ok_or_else(reused)
+    }
+
+    fn is_same(&self, request: &CallRequest, earlier: &Digest) -> Result<bool> {
+        request.matches(earlier, &self.session.sealing.keyring()?)
     }
 
     /// The answer to an earlier request with this key, from before the tenant moved to this network.
@@ -233,7 +234,8 @@ impl Calls {
         let Some(key) = &request.key else { return Ok(()) };
         for other in self.others.about(&Question::Key(key.clone())).await? {
             let is_same = |(digest, theirs): &&(Digest, CellId)| {
-                cell.is_none_or(|it| it.tenant == theirs.tenant) && self.require_same(request, digest).is_ok()
+                cell.is_none_or(|it| it.tenant == theirs.tenant)
+                    && self.is_same(request, digest).unwrap_or(true)
             };
             let Some(&(_, theirs)) = other.kept(key).filter(is_same) else { continue };
             if other.file.network != self.session.pool.network().id {
@@ -275,12 +277,7 @@ impl Calls {
         former.chain([own]).collect()
     }
 
-    fn place(
-        self: &Rc<Self>,
-        key: Option<IdempotencyKey>,
-        cell: CellId,
-        room: Option<OwnedSemaphorePermit>,
-    ) -> Place {
+    fn place(self: &Rc<Self>, key: Option<IdempotencyKey>, cell: CellId, room: Option<Room>) -> Place {
         let answers = watch::Sender::new(None);
         self.keyed
             .borrow_mut()
@@ -313,9 +310,9 @@ impl Calls {
                 let digest = request.digest_to_store(&args, &self.session.sealing.keyring()?)?;
                 anyhow::Ok(IdempotencyKey { text, digest })
             });
-            Ok((cell.id, method, bytes, key.transpose()?))
+            Ok((cell.id, cell.module.may_make_ids(request.key.is_some()), method, bytes, key.transpose()?))
         };
-        let (cell, method, args, key) = match encode().await {
+        let (cell, may_make_ids, method, args, key) = match encode().await {
             // The request may be for a module that the cell has just been given.
             Err(answer) if answer.status < 500 => {
                 self.cells.forget(&request.cell);
@@ -324,6 +321,7 @@ impl Calls {
             encoded => encoded?,
         };
         let Session { pool, client, .. } = &**self.session;
+        Box::pin(self.lost.require_none(&self.session, &self.store, cell)).await?;
         let (mut lacks_store, mut origin) = (false, None);
         if key.is_some() {
             let lineage = self.history.lineage(&self.session, cell).await?;
@@ -348,7 +346,7 @@ impl Calls {
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         let call = call.map_err(Answer::bad_request)?;
         let record = self.history.note_signed(&call, origin);
-        Ok((OpenCall { call, key, accepted: None }, record, method))
+        Ok((OpenCall { may_make_ids, ..OpenCall::new(call, key) }, record, method))
     }
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
@@ -362,10 +360,10 @@ impl Calls {
         let Session { pool, client, .. } = &**self.session;
         let has_gap = || client.next_nonce(cell).is_some_and(|next| next < end);
         while has_gap()
-            && let Some(room) = self.room(cell.subnet, Purpose::Filler)
+            && let Some(room) = self.rooms.take(cell, Purpose::Filler)
             && let Ok(call) = client.sign_filler(pool.network().id, cell)
         {
-            let open = OpenCall { call, key: None, accepted: None };
+            let open = OpenCall::new(call, None);
             let written = self.store.write(open.clone(), None);
             let place = self.place(None, cell, Some(room));
             task::spawn_local(async move {
@@ -495,9 +493,15 @@ impl Place {
             sent = calls.send(open);
             match open.accepted {
                 Some(accepted) => {
-                    self.tell(Box::pin(freshness::pending(&calls.session, call, accepted)).await)
+                    self.tell(Box::pin(freshness::pending(&calls.session, open, accepted)).await);
+                    // Nothing waits for this, since an earlier time only turns a 202 into a 504.
+                    drop(calls.store.write(open.clone(), None));
                 }
-                None => Box::pin(calls.fill_gaps_before(call)).await,
+                None => {
+                    if Box::pin(calls.lost.look(&calls.session, &calls.store, call.cell())).await.is_ok() {
+                        Box::pin(calls.fill_gaps_before(call)).await;
+                    }
+                }
             }
         };
         calls.cells.freshness.note_answer(&calls.session, receipt.certificate.header);
@@ -520,8 +524,12 @@ impl Place {
                 .await;
             return false;
         }
-        let written = self.calls.store.write(open, Some(answer.clone()));
-        if self.key.is_some() {
+        let is_kept = open.may_make_ids && matches!(verdict, Some(Verdict::Replied(_)));
+        let written = self.calls.store.end(open, answer.clone(), is_kept);
+        if is_kept {
+            self.calls.session.client.leave_lost_nonces(call.cell(), true);
+        }
+        if is_kept || self.key.is_some() {
             self.await_store(call, written).await;
         }
         self.tell(answer);

@@ -43,6 +43,15 @@ pub(super) struct Module {
     pub(super) hash: tess_crypto::Hash,
     pub(super) interface: Interface,
     pub(super) methods: HashMap<String, Rc<Method>>,
+    makes_ids: bool,
+}
+
+impl Module {
+    /// Whether a call may make ids, here or in a cell that it is forwarded to. Most forwarded calls make none, so those count only if
+    /// the request has an idempotency key.
+    pub(super) fn may_make_ids(&self, has_key: bool) -> bool {
+        self.makes_ids || has_key && self.interface.items.iter().any(|it| matches!(it, Item::Answer(_)))
+    }
 }
 
 impl Cells {
@@ -91,12 +100,15 @@ impl Cells {
 
     pub(super) async fn module(&self, cell: CellId, hash: tess_crypto::Hash) -> Result<Rc<Module>, Answer> {
         let load = async {
-            let described = self.session.interface_with_names(cell, &hash).await?;
+            let wasm = self.session.wasm(cell, &hash).await?;
+            let describe =
+                || anyhow::Ok((Interface::of(&wasm)?.without_ambiguity(), Interface::named_by(&wasm)?));
+            let (described, makes_ids) = (describe()?, tess_interface::imports(&wasm, "new_id"));
             let methods = described.0.items.iter().filter_map(|item| match item {
                 Item::Call(handler) => Some((handler.name.clone(), Method::of(&described, &handler.name)?)),
                 _ => None,
             });
-            Ok(Rc::new(Module { hash, methods: methods.collect(), interface: described.0 }))
+            Ok(Rc::new(Module { hash, methods: methods.collect(), makes_ids, interface: described.0 }))
         };
         self.modules.get(hash, load).await
     }

@@ -11,17 +11,21 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tess_client::Acceptance;
-use tess_protocol::{BlockMark, Header, Height, Provenance, SignedCall, SubnetId, Time};
+use tess_protocol::limits::OUTCOME_LIFETIME;
+use tess_protocol::{BlockMark, Header, Height, Provenance, SubnetId, Time};
 use tess_session::{Session, outcomes};
 
 use super::answer::Answer;
+use super::store::OpenCall;
 
 /// The wait for a verdict has used up the request's timeout, so the read that follows has its own.
 const PENDING_CHECK_MAX: Duration = Duration::from_secs(10);
+/// A verdict is kept for longer than this, by enough to ask for it once more.
+const UNHEARD_MAX: Duration = OUTCOME_LIFETIME.saturating_sub(Duration::from_secs(15));
 const UNCHECKED: &str = "the call has ended, but its subnet cannot be read to show that no restore has lost its verdict. \
                          Repeat the request, which will not run again";
 const LOST: &str = "the call ended, but its subnet has since been restored from a backup that lacks its ending. \
-                    Other subnets may have kept what it did. The bridge will not send it again";
+                    Other subnets may have kept what it did. The bridge will not send it again, unless it is started with `--lost-calls resend`";
 
 /// By subnet, the time of its newest verdict or reading.
 type AnswerTimes = HashMap<SubnetId, Time>;
@@ -101,13 +105,25 @@ impl Freshness {
     }
 }
 
-/// The answer for an accepted call: 202 if its subnet's chain is shown to have the block that accepted it, and otherwise 504.
-pub(super) async fn pending(session: &Session, call: &SignedCall, accepted: Acceptance) -> Answer {
-    let found = session.pool.with_timeout(PENDING_CHECK_MAX).has_block(call.cell().subnet, accepted).await;
-    if found == Ok(true) {
-        let why = "the call was accepted, and will finish";
-        return Answer::new(StatusCode::ACCEPTED, &outcomes::open(call, "pending", why));
-    }
-    let why = "the call was accepted, but its subnet does not show that it still has it. The bridge goes on sending it";
-    Answer::new(StatusCode::GATEWAY_TIMEOUT, &outcomes::open(call, "unknown", why))
+/// The answer for an accepted call that has just been asked about in vain. It is 202 only if its subnet's chain is shown to have the
+/// block that accepted it, and its verdict cannot have come and gone unheard. Otherwise it is 504.
+///
+/// It moves [`OpenCall::asked_until`] on, unless the bridge has been out of touch for too long.
+pub(super) async fn pending(session: &Session, open: &mut OpenCall, accepted: Acceptance) -> Answer {
+    let pool = session.pool.with_timeout(PENDING_CHECK_MAX);
+    let why = match pool.ancestry_for(open.call.cell().subnet, accepted).await {
+        Ok((present, ancestry)) if accepted.leads_to(present.height, present.time, &ancestry) => {
+            let asked_until = accepted.time.max(open.asked_until.unwrap_or_default());
+            if present.time <= asked_until + UNHEARD_MAX {
+                open.asked_until = Some(asked_until.max(present.time));
+                let why = "the call was accepted, and will finish";
+                return Answer::new(StatusCode::ACCEPTED, &outcomes::open(&open.call, "pending", why));
+            }
+            "the call was accepted, and may have finished while the bridge could not ask for its verdict. The bridge goes on asking"
+        }
+        _ => {
+            "the call was accepted, but its subnet does not show that it still has it. The bridge goes on sending it"
+        }
+    };
+    Answer::new(StatusCode::GATEWAY_TIMEOUT, &outcomes::open(&open.call, "unknown", why))
 }

@@ -15,10 +15,12 @@ mod former;
 mod freshness;
 mod history;
 mod http;
+mod lost_calls;
 mod neighbours;
 mod others;
 mod outbox;
 mod request;
+mod rooms;
 mod routes;
 mod store;
 mod upstream;
@@ -37,16 +39,19 @@ use tokio::task;
 use tokio::time::{sleep, timeout};
 
 use self::api::Api;
-use self::calls::{CALLS_MAX, Calls};
+use self::calls::Calls;
 use self::cells::Cells;
 use self::config::OutboxConfig;
 use self::former::FormerStore;
+use self::lost_calls::LostCalls;
 use self::others::StoreFile;
 use self::outbox::Outbox;
+use self::rooms::CALLS_MAX;
 use self::store::Store;
 use self::upstream::Sessions;
 
 pub use self::config::Config;
+pub use self::lost_calls::LostCallsChoice;
 
 /// How long a bridge that is told to stop waits for its calls. The next run finishes any others.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -61,6 +66,8 @@ pub struct Options {
     pub pass: Option<String>,
     /// Whether to take new idempotency keys though an earlier store may be lost.
     pub forget_lost_keys: bool,
+    /// What to do with the calls that a restore has lost.
+    pub lost_calls: Option<LostCallsChoice>,
 }
 
 /// How to reach a bridge that has begun to serve.
@@ -104,7 +111,10 @@ pub async fn serve(
 
     task::spawn_local(session.clone().fail_over());
     let cells = Rc::new(Cells::new(session.clone()));
-    let calls = Calls::resume(session.clone(), cells.clone(), store, former)?;
+    if let Some(choice) = options.lost_calls {
+        lost_calls::decide(choice, &session, &cells, &store).await?;
+    }
+    let calls = Calls::resume(session.clone(), cells.clone(), store, former, LostCalls::new(config))?;
     task::spawn_local(neighbours::answer_questions(store_file, calls.clone()));
     let outboxes =
         config.outboxes.iter().map(|it| Outbox::new(it, session.clone(), cells.clone(), calls.clone()));

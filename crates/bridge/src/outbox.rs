@@ -5,6 +5,7 @@
 
 mod attempt;
 mod payer;
+mod posted;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -50,6 +51,8 @@ pub(super) struct Outbox {
     calls: Rc<Calls>,
     webhook: Webhook,
     room_for_firsts: Arc<Semaphore>,
+    /// The other half of the room for first attempts, which goes round all ids.
+    room_in_turn: Arc<Semaphore>,
     room_for_repeats: Arc<Semaphore>,
     quiet_until: Cell<Instant>,
     has_warned_of_old_ids: Cell<bool>,
@@ -76,8 +79,10 @@ struct Deliveries {
     by_key: BTreeMap<Bytes, Delivery>,
     /// How many scans have succeeded.
     scans: u64,
-    /// When a scan first left a due entry without room. Those that fall due later wait, so that the oldest cannot take every turn.
+    /// When a scan first left a due repeat without room. Those that fall due later wait, so that the oldest cannot take every turn.
     crowded_since: Option<Instant>,
+    /// Where the last scan ran out of [`Outbox::room_in_turn`]. Lower keys get none of that, so new ones cannot take every turn.
+    turn_of: Bytes,
 }
 
 impl Outbox {
@@ -94,7 +99,8 @@ impl Outbox {
             cells,
             calls,
             webhook,
-            room_for_firsts: Semaphore::new(ATTEMPTS_MAX).into(),
+            room_for_firsts: Semaphore::new(ATTEMPTS_MAX / 2).into(),
+            room_in_turn: Semaphore::new(ATTEMPTS_MAX / 2).into(),
             room_for_repeats: Semaphore::new(ATTEMPTS_MAX).into(),
             quiet_until,
             has_warned_of_old_ids: Cell::default(),
@@ -139,7 +145,8 @@ impl Outbox {
 
     /// Begins an attempt at each entry that is due, lowest id first, and forgets those that have gone.
     async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
-        let Deliveries { payer: served, by_key, scans, crowded_since } = deliveries;
+        let Deliveries { payer: served, by_key, scans, crowded_since, turn_of } = deliveries;
+        let mut next_turn_of = None;
         let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);
         let module = self.cells.describe(&cell.to_string()).await.map_err(cause)?.module;
         if let Err(error) = self.config.require_keys_of_version_13()
@@ -157,9 +164,24 @@ impl Outbox {
             let read_at = Instant::now();
             let (entry, page, rest) = self.read(cell, unread).await?;
             let payer = Payer::new(origin, cell, &entry);
-            if *served != Some(payer) {
+            if served.take_if(|it| *it != payer).is_some() {
                 by_key.clear();
+            }
+            if served.is_none() {
                 payer.claim(&self.session.home.path().with_file_name(""), &self.config)?;
+            }
+            let is_new_from_the_time =
+                |key: &Bytes| posted::is_from_the_time(key) && !by_key.contains_key(key);
+            let has_ids_from_the_time = page.entries.iter().any(|(key, _)| is_new_from_the_time(key));
+            if served.is_none() || has_ids_from_the_time {
+                posted::note(
+                    &self.session,
+                    &self.config,
+                    payer,
+                    page.certificate.header,
+                    has_ids_from_the_time,
+                )
+                .await?;
                 *served = Some(payer);
             }
             let module = self.cells.module(cell, page.summary.module).await.map_err(cause)?;
@@ -168,7 +190,9 @@ impl Outbox {
                 // A slice of the page would keep all of it in memory.
                 let key = Bytes::copy_from_slice(&key);
                 let is_past_all = by_key.last_key_value().is_none_or(|(last, _)| *last < key);
-                if is_past_all && self.room_for_firsts.available_permits() == 0 {
+                let has_room_in_turn = next_turn_of.is_none() && self.room_in_turn.available_permits() > 0;
+                if is_past_all && !has_room_in_turn && self.room_for_firsts.available_permits() == 0 {
+                    next_turn_of.get_or_insert(key.max(turn_of.clone()));
                     break 'pages;
                 }
                 let new = || Delivery {
@@ -179,13 +203,20 @@ impl Outbox {
                 };
                 let delivery = by_key.entry(key.clone()).or_insert_with(new);
                 delivery.seen_in = *scans;
-                let room = if delivery.is_repeat { &self.room_for_repeats } else { &self.room_for_firsts };
+                let room = match delivery.is_repeat {
+                    true => &self.room_for_repeats,
+                    false if has_room_in_turn && key >= *turn_of => &self.room_in_turn,
+                    false => &self.room_for_firsts,
+                };
                 let is_idle = delivery.attempt.as_ref().is_none_or(JoinHandle::is_finished);
                 let is_due = is_idle && delivery.progress.is_due_by(due_by);
                 read_since_pause += usize::from(is_idle && !(is_due && room.available_permits() > 0));
                 if is_due {
                     let Ok(room) = room.clone().try_acquire_owned() else {
-                        is_crowded = true;
+                        is_crowded |= delivery.is_repeat;
+                        if !delivery.is_repeat && key >= *turn_of {
+                            next_turn_of.get_or_insert(key);
+                        }
                         continue;
                     };
                     let entry = Entry { payer, key, value: value.to_vec(), module: module.clone(), read_at };
@@ -200,6 +231,7 @@ impl Outbox {
         }
         by_key.retain(|_, delivery| delivery.seen_in == *scans);
         *scans += 1;
+        *turn_of = next_turn_of.unwrap_or_default();
         *crowded_since = is_crowded.then_some(due_by);
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! A request for a call, and the digest by which a repeat of it is known.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::Value;
 use tess_client::Keyring;
@@ -57,14 +57,28 @@ impl CallRequest {
         Ok(Digest { hash: self.hash_with(&args), fields })
     }
 
-    /// A field whose hash can no longer be opened may have any value.
-    pub(super) fn matches(&self, digest: &Digest, keyring: &Keyring) -> bool {
+    /// It fails if that cannot be told, because the key to a field's hash is damaged or missing. Where that key has been erased, the
+    /// field may have any value, as long as it names a person who has been erased.
+    pub(super) fn matches(&self, digest: &Digest, keyring: &Keyring) -> Result<bool> {
         let mut args = self.args.clone();
-        let is_same = |(pointer, sealed): &(String, Vec<u8>)| {
-            let Some(field) = args.pointer_mut(pointer).map(Value::take) else { return false };
-            keyring.open(sealed).ok().flatten().is_none_or(|hash| hash.value == hash_of(&field).0)
-        };
-        digest.fields.iter().all(is_same) && self.hash_with(&args) == digest.hash
+        let take = |(pointer, _): &(String, _)| args.pointer_mut(pointer).map(Value::take);
+        let fields: Option<Vec<Value>> = digest.fields.iter().map(take).collect();
+        let Some(fields) = fields.filter(|_| self.hash_with(&args) == digest.hash) else { return Ok(false) };
+        for (field, (_, sealed)) in fields.iter().zip(&digest.fields) {
+            match keyring.open(sealed)? {
+                Some(hash) if hash.value == hash_of(field).0 => {}
+                Some(_) => return Ok(false),
+                None => {
+                    keyring.require_key_or_erasure(sealed)?;
+                    let Some(person) = field["person"].as_str() else { return Ok(false) };
+                    ensure!(
+                        keyring.has_erased(person)?,
+                        "the key to its sealed field has been erased, so the two cannot be compared"
+                    );
+                }
+            }
+        }
+        Ok(true)
     }
 
     fn hash_with(&self, args: &Value) -> Hash {

@@ -4,6 +4,7 @@
 //!
 //! Answers age by the store's own clock, which counts the seconds for which it has been open. No step of any other clock moves it.
 
+mod kept_calls;
 mod migration;
 mod summary;
 
@@ -23,15 +24,18 @@ use redb::{
 };
 use tess_client::Acceptance;
 use tess_crypto::Hash;
-use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, decode, encode};
+use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, Time, decode, encode};
 use tokio::sync::oneshot;
 
+pub(super) use self::kept_calls::KeptCall;
 pub(super) use self::summary::{Summary, target_of};
 use super::answer::Answer;
 use super::request::Digest;
 
 /// Each [`OpenCall`], by its id.
 const OPEN: TableDefinition<[u8; 32], &[u8]> = TableDefinition::new("open");
+/// The [`OpenCall::asked_until`] of those that have one.
+const ASKED: TableDefinition<[u8; 32], u64> = TableDefinition::new("asked");
 /// By idempotency key, the request's digest and its last answer.
 const ANSWERS: TableDefinition<&str, &[u8]> = TableDefinition::new("answers");
 /// The same keys again. Damage can hide a row from a search, and a key that is missing from only one table shows that.
@@ -64,6 +68,18 @@ pub(super) struct OpenCall {
     pub(super) key: Option<IdempotencyKey>,
     /// Set once a certified outcome has shown that it will finish.
     pub(super) accepted: Option<Acceptance>,
+    /// Until this block time the bridge has asked so often that it has missed no verdict.
+    #[borsh(skip)]
+    pub(super) asked_until: Option<Time>,
+    /// Whether signing it anew could change the name of a payment. If so, it is kept once it has replied.
+    #[borsh(skip)]
+    pub(super) may_make_ids: bool,
+}
+
+impl OpenCall {
+    pub(super) fn new(call: SignedCall, key: Option<IdempotencyKey>) -> Self {
+        Self { call, key, accepted: None, asked_until: None, may_make_ids: false }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -113,6 +129,7 @@ impl Clock {
 
 struct Change {
     call: Option<(OpenCall, Option<Answer>)>,
+    is_kept: bool,
     record: Option<(CellId, CellRecord)>,
     synced: oneshot::Sender<()>,
 }
@@ -211,8 +228,14 @@ impl Store {
     }
 
     pub(super) fn open_calls(&self) -> Result<Vec<OpenCall>> {
-        let table = self.database.begin_read()?.open_table(OPEN)?;
-        table.iter()?.map(|row| row.map(|(id, row)| from_row(&id.value(), row.value()))?).collect()
+        let transaction = self.database.begin_read()?;
+        let (table, asked) = (transaction.open_table(OPEN)?, transaction.open_table(ASKED)?);
+        let calls = table.iter()?.map(|row| {
+            let (id, row) = row?;
+            let asked_until = asked.get(id.value())?.map(|it| Time(it.value()));
+            Ok(OpenCall { asked_until, ..from_row(&id.value(), row.value())? })
+        });
+        calls.collect()
     }
 
     /// The digest of the request that first had this key, and its answer.
@@ -227,26 +250,37 @@ impl Store {
 
     /// Without an answer it adds the call, and with one it ends it. The future is ready once that is on the disk.
     pub(super) fn write(&self, open: OpenCall, answer: Option<Answer>) -> impl Future<Output = ()> + use<> {
-        self.change(Some((open, answer)), None)
+        self.change(Some((open, answer)), false, None)
+    }
+
+    /// Ends a call, and may keep it for as long as an answer.
+    pub(super) fn end(
+        &self,
+        open: OpenCall,
+        answer: Answer,
+        is_kept: bool,
+    ) -> impl Future<Output = ()> + use<> {
+        self.change(Some((open, Some(answer))), is_kept, None)
     }
 
     /// Adds a call that has just been signed, together with its cell's record.
     pub(super) fn add(&self, open: OpenCall, record: CellRecord) -> impl Future<Output = ()> + use<> {
         let cell = open.call.cell();
-        self.change(Some((open, None)), Some((cell, record)))
+        self.change(Some((open, None)), false, Some((cell, record)))
     }
 
     pub(super) async fn note(&self, cell: CellId, record: CellRecord) {
-        self.change(None, Some((cell, record))).await;
+        self.change(None, false, Some((cell, record))).await;
     }
 
     fn change(
         &self,
         call: Option<(OpenCall, Option<Answer>)>,
+        is_kept: bool,
         record: Option<(CellId, CellRecord)>,
     ) -> impl Future<Output = ()> + use<> {
         let (synced, is_synced) = oneshot::channel();
-        _ = self.changes.send(Change { call, record, synced });
+        _ = self.changes.send(Change { call, is_kept, record, synced });
         async {
             if is_synced.await.is_err() {
                 future::pending().await
@@ -299,7 +333,7 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
     let transaction = begin(database)?;
     transaction.open_table(CLOCK)?.insert((), now_s)?;
     {
-        let mut calls = transaction.open_table(OPEN)?;
+        let (mut calls, mut asked) = (transaction.open_table(OPEN)?, transaction.open_table(ASKED)?);
         let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
         let (mut keys, mut cells) = (transaction.open_table(KEYS)?, transaction.open_table(CELLS)?);
         for Change { call, record, .. } in changes {
@@ -313,6 +347,11 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
                 None => calls.insert(id, &to_row(&id, open)[..])?,
                 Some(_) => calls.remove(id)?,
             };
+            match (answer, open.asked_until) {
+                (None, Some(Time(until))) => _ = asked.insert(id, until)?,
+                (Some(_), _) if open.accepted.is_some() => _ = asked.remove(id)?,
+                _ => {}
+            }
             if let Some((key, answer)) = open.key.as_ref().zip(answer.as_ref()) {
                 answers.insert(&*key.text, &to_row(key.text.as_bytes(), &(&key.digest, answer))[..])?;
                 keys.insert(&*key.text, ())?;
@@ -329,6 +368,8 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
             }
         }
     }
+    let kept = changes.iter().filter(|it| it.is_kept).flat_map(|it| &it.call).map(|(open, _)| open);
+    kept_calls::keep(&transaction, kept, now_s)?;
     Ok(transaction.commit()?)
 }
 
@@ -350,11 +391,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (store, _) = Store::open(&folder.path().join("store")).unwrap();
         let call = call();
-        let open = OpenCall {
-            call,
-            key: Some(IdempotencyKey { text: "key".into(), digest: Hash::of(b"").into() }),
-            accepted: None,
-        };
+        let open =
+            OpenCall::new(call, Some(IdempotencyKey { text: "key".into(), digest: Hash::of(b"").into() }));
 
         store.write(open.clone(), None).await;
         assert_eq!(store.open_calls().unwrap()[0].call, open.call);

@@ -293,14 +293,23 @@ impl Session {
     /// The interface, and the same with the names of its types. They are from a module of the cell's tenant, so they are as
     /// well certified as anything else.
     pub async fn interface_with_names(&self, cell: CellId, module: &Hash) -> Result<(Interface, Interface)> {
+        let wasm = self.wasm(cell, module).await?;
+        Ok((Interface::of(&wasm)?.without_ambiguity(), Interface::named_by(&wasm)?))
+    }
+
+    /// The bytes of a module that the cell runs.
+    pub async fn wasm(
+        &self,
+        cell: CellId,
+        module: &Hash,
+    ) -> Result<impl std::ops::Deref<Target = [u8]> + use<>> {
         ensure!(
             !cell.is_manager(),
             "cell {cell} is tenant {}'s manager, which is built in and has no interface. `tess cells` lists its cells",
             cell.tenant
         );
         let wasm = self.pool.manager(&self.client, cell.subnet, cell.tenant).module(module).await?;
-        let wasm = wasm.with_context(|| format!("cell {cell} has just been upgraded; try again"))?;
-        Ok((Interface::of(&wasm)?.without_ambiguity(), Interface::named_by(&wasm)?))
+        wasm.with_context(|| format!("cell {cell} has just been upgraded; try again"))
     }
 }
 

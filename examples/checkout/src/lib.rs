@@ -10,6 +10,9 @@ pub const BRIDGE: Value<PublicKey> = Value::new("bridge");
 pub const PLACED: Value<u64> = Value::new("placed");
 #[stored]
 pub const ORDERS: Map<u64, Order> = Map::new("orders");
+/// By customer and basket, its order and that one's amount.
+#[stored]
+pub const BASKETS: Map<(String, String), (u64, u64)> = Map::new("baskets");
 #[stored]
 pub const CHARGES: Outbox<Charge> = Outbox::new("charges");
 
@@ -33,6 +36,8 @@ pub enum Order {
 #[derive(Debug, PartialEq)]
 pub enum Refusal {
     NotTheBridge,
+    /// The basket has an order of another amount.
+    BasketUsed,
 }
 
 #[init]
@@ -40,15 +45,34 @@ pub fn init(bridge: PublicKey) {
     BRIDGE.set(&bridge);
 }
 
-/// Replies with the order's number.
+/// Replies with the order's number. A basket has one order and one charge, whichever bridge repeats this, and even after a restore.
+#[call]
+pub fn check_out(customer: String, basket: String, pence: u64) -> Result<u64, Refusal> {
+    only_the_bridge()?;
+    let name = (customer.clone(), basket);
+    if let Some((order, first_pence)) = BASKETS.get(&name) {
+        return if pence == first_pence { Ok(order) } else { Err(Refusal::BasketUsed) };
+    }
+    let order = new_order();
+    BASKETS.insert(&name, &(order, pence));
+    CHARGES.push(&name, &Charge { order, customer, pence });
+    Ok(order)
+}
+
+/// For a server that has no name for its order. Each call is a new payment, so only the bridge's store keeps a repeat from paying again.
 #[call]
 pub fn place(customer: String, pence: u64) -> Result<u64, Refusal> {
     only_the_bridge()?;
+    let order = new_order();
+    CHARGES.push(&cell::new_id(&(&customer, pence)), &Charge { order, customer, pence });
+    Ok(order)
+}
+
+fn new_order() -> u64 {
     let order = PLACED.get().unwrap_or(0) + 1;
     PLACED.set(&order);
     ORDERS.insert(&order, &Order::Unpaid);
-    CHARGES.push(&cell::new_id(&(&customer, pence)), &Charge { order, customer, pence });
-    Ok(order)
+    order
 }
 
 /// The provider's last word on a charge.

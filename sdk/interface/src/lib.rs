@@ -176,6 +176,16 @@ pub fn sections<'a>(wasm: &'a [u8], name: &str) -> impl Iterator<Item = &'a [u8]
     })
 }
 
+/// Whether the module imports a function of that name, as far as it can be parsed.
+pub fn imports(wasm: &[u8], name: &str) -> bool {
+    Parser::new(0).parse_all(wasm).map_while(Result::ok).any(|payload| match payload {
+        Payload::ImportSection(section) => {
+            section.into_imports().map_while(Result::ok).any(|it| it.name == name)
+        }
+        _ => false,
+    })
+}
+
 fn lines_of<'a, T: DeserializeOwned>(sections: impl Iterator<Item = &'a [u8]>) -> serde_json::Result<Vec<T>> {
     sections.flat_map(|text| serde_json::Deserializer::from_slice(text).into_iter()).collect()
 }

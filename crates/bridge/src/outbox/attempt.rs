@@ -13,6 +13,7 @@ use tess_client::{Keys, with_row};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
+use super::posted::is_from_the_time;
 use super::{Outbox, Payer, RETRY_MIN, cause};
 use crate::calls::Purpose;
 use crate::cells::Module;
@@ -55,12 +56,6 @@ impl Progress {
     }
 }
 
-/// Whether the id begins with a time since 2020, in microseconds, as `Outbox::push` once made it.
-fn is_from_the_time(id: &serde_json::Value) -> bool {
-    let id = id.as_str().and_then(|it| it.parse::<u128>().ok());
-    id.is_some_and(|id| (1_577_836_800_000_000..1 << 53).contains(&(id >> 64)))
-}
-
 impl Outbox {
     pub(super) async fn attempt(
         self: Rc<Self>,
@@ -98,7 +93,7 @@ impl Outbox {
         }
         let ((map, parameters), name) = (self.check(&entry.module)?, self.config.posted_name());
         let id = map.decode_key(&entry.key)?;
-        if is_from_the_time(&id) && !self.has_warned_of_old_ids.replace(true) {
+        if is_from_the_time(&entry.key) && !self.has_warned_of_old_ids.replace(true) {
             tracing::warn!(
                 target: "tess::bridge::outbox::attempt",
                 "the outbox `{name}` of `{}` has entries from a module that was built before protocol version 16. After a restore \

@@ -47,6 +47,11 @@ impl Payer {
         })
     }
 
+    /// It is the same for two cells if their keys are, or if [`Self::claim`] tells them apart.
+    pub(super) fn identity(&self) -> Hash {
+        self.name.filter(|_| self.nth > 0).unwrap_or_else(|| self.key("", None))
+    }
+
     /// Notes that this cell is served, unless a later one of its name has been. A restore has then lost that one, and
     /// nothing in the network says whether this cell stands for it.
     pub(super) fn claim(&self, client_folder: &Path, config: &OutboxConfig) -> Result<()> {

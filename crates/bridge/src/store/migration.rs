@@ -8,8 +8,8 @@ use tess_crypto::Hash;
 use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, decode};
 
 use super::{
-    ANSWER_LIFETIME, ANSWERS, BY_AGE, CELLS, CLOCK, CellRecord, IdempotencyKey, KEYS, OPEN, OpenCall,
-    SINCE_14, SINCE_16, UNVOUCHED, from_row, put_records, summary, to_row,
+    ANSWER_LIFETIME, ANSWERS, ASKED, BY_AGE, CELLS, CLOCK, CellRecord, IdempotencyKey, KEYS, OPEN, OpenCall,
+    SINCE_14, SINCE_16, UNVOUCHED, from_row, kept_calls, put_records, summary, to_row,
 };
 use crate::answer::Answer;
 use crate::request::Digest;
@@ -39,6 +39,8 @@ pub(super) fn prepare(transaction: &WriteTransaction) -> Result<u64> {
     if !has(SINCE_16.name()) {
         from_version_15(transaction)?;
     }
+    transaction.open_table(ASKED)?;
+    kept_calls::create_tables(transaction)?;
     let now_s = transaction.open_table(CLOCK)?.get(())?.context("its clock has gone")?.value();
     Ok(now_s)
 }
@@ -51,7 +53,7 @@ fn from_version_13(transaction: &WriteTransaction) -> Result<()> {
     let old = calls.iter()?.map(|row| Ok(decode(row?.1.value())?));
     for (call, key) in old.collect::<Result<Vec<(SignedCall, Option<(String, Hash)>)>>>()? {
         let (id, key) = (call.id().0.0, key.map(|(text, hash)| IdempotencyKey { text, digest: hash.into() }));
-        calls.insert(id, &to_row(&id, &OpenCall { call, key, accepted: None })[..])?;
+        calls.insert(id, &to_row(&id, &OpenCall::new(call, key))[..])?;
     }
     let (mut answers, mut by_age) = (transaction.open_table(ANSWERS)?, transaction.open_table(BY_AGE)?);
     let keys = answers.iter()?.map(|row| Ok(row?.0.value().to_owned()));

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
-use tess_bridge::{Config, Options, Ready};
+use tess_bridge::{Config, LostCallsChoice, Options, Ready};
 use tess_session::default_dir::shown;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::LocalSet;
@@ -21,11 +21,30 @@ pub(crate) struct Args {
     /// Take new Idempotency-Keys though an earlier store may be lost. A repeat of a request that it knew then runs again
     #[arg(long)]
     forget_lost_keys: bool,
+    /// After a restore from a backup: what to do with this bridge's calls that it has lost
+    #[arg(long, value_name = "CHOICE")]
+    lost_calls: Option<LostCalls>,
 }
 
-pub(crate) fn run(Args { config, pass, forget_lost_keys }: Args, globals: &Globals) -> Result<Exit> {
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LostCalls {
+    /// Send the same bytes again, so that their payments keep their keys
+    Resend,
+    /// Give them up for good
+    Discard,
+}
+
+pub(crate) fn run(
+    Args { config, pass, forget_lost_keys, lost_calls }: Args,
+    globals: &Globals,
+) -> Result<Exit> {
     let config = config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
-    let (runtime, options) = (crate::runtime_with_pool_thread()?, Options { pass, forget_lost_keys });
+    let lost_calls = lost_calls.map(|choice| match choice {
+        LostCalls::Resend => LostCallsChoice::Resend,
+        LostCalls::Discard => LostCallsChoice::Discard,
+    });
+    let (runtime, options) =
+        (crate::runtime_with_pool_thread()?, Options { pass, forget_lost_keys, lost_calls });
     tess_server::process::with_log(
         &config.log,
         || false,

@@ -7,6 +7,7 @@ mod neighbours;
 mod outboxes;
 mod paths;
 mod pauses;
+mod payments;
 mod queries;
 mod ranges;
 mod renumbering;

@@ -201,11 +201,20 @@ async fn a_pending_call_outlasts_a_restart_and_the_replicas_memory_of_accepting_
     shop.far_subnet_suffers(Fault::Kill);
     let bridge = start();
     shop.repeat_until(202, "0.1.1/run", "deal", &ops).await;
-    drop(bridge);
 
     shop.outlast_outcomes();
+    drop(bridge);
+    let bridge = start();
+    shop.repeat_until(202, "0.1.1/run", "deal", &ops).await;
+    drop(bridge);
+
+    // It may have ended meanwhile, for all that the bridge can know.
+    shop.outlast_outcomes();
     let _bridge = start();
-    assert_eq!(shop.call("0.1.1/run", "deal", &ops).0, 202);
+    for _ in 0..3 {
+        let (status, answer) = shop.call("0.1.1/run", "deal", &ops);
+        assert_eq!((status, &answer["verdict"]), (504, &json!("unknown")));
+    }
     shop.far_subnet_suffers(Fault::Start);
 
     shop.repeat_until(200, "0.1.1/run", "deal", &ops).await;
@@ -231,10 +240,9 @@ async fn a_call_whose_verdict_was_missed_ends_though_its_cell_is_never_idle() {
     let _bridge = start();
 
     // Each answer takes one of the bridge's polls, and an idle cell's call ends within ten.
-    assert!(
-        (0..15).any(|_| [200, 502].contains(&shop.call("0.1.1/run", "deal", &forward_to(1)).0)),
-        "bug 835"
-    );
+    let statuses = Vec::from_iter((0..15).map(|_| shop.call("0.1.1/run", "deal", &forward_to(1)).0));
+    assert!(!statuses.contains(&202), "it promises a verdict that has gone");
+    assert!(statuses.iter().any(|it| [200, 502].contains(it)), "bug 835");
 }
 
 /// Bug 844.
@@ -410,6 +418,9 @@ async fn after_a_restore_the_bridge_calls_again_and_gives_only_the_answers_that_
 
     shop.site.restore(&[0], "safe");
     shop.site.suffer(&[0], Fault::Start);
+
+    drop(bridge);
+    let bridge = shop.site.start("bridge --config bridge.toml --lost-calls discard");
 
     assert_eq!(shop.repeat_until(200, "counter/add", "cy", "[1]").await["value"], 501);
     assert_eq!(shop.call("counter/add", "bob", "[700]").0, 502);

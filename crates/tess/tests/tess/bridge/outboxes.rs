@@ -16,7 +16,7 @@ use crate::net::TIMEOUT;
 pub(super) struct Post {
     socket: TcpStream,
     pub(super) head: Vec<String>,
-    value: Value,
+    pub(super) value: Value,
 }
 
 pub(super) struct Hook(pub(super) mpsc::Receiver<Post>);

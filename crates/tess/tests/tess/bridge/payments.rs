@@ -1,0 +1,261 @@
+//! Each order ends with one charge, or with an entry that is held, whatever a restore or the bridge's folder has lost.
+
+use tess_protocol::import::{Lineage, LineageRow};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{TenantId, decode};
+
+use super::outboxes::Hook;
+use super::*;
+
+const CUSTOMERS: [&str; 3] = ["ann", "bob", "cy"];
+
+impl Shop {
+    fn restore_from(&self, backup: &str) {
+        self.site.restore(&[0], backup);
+        self.site.suffer(&[0], Fault::Start);
+        self.site.forget_heights();
+    }
+
+    fn bridge_with(&self, flags: &str) -> Running {
+        let log = fs::File::create(self.site.path("bridge.log")).unwrap();
+        Running::start(self.site.command(&format!("bridge --config bridge.toml{flags}")).stderr(log))
+    }
+
+    async fn order_of(&self, customer: &str) -> Value {
+        self.repeat_until(200, "shop/place", customer, &json!([customer, 500]).to_string()).await["value"]
+            .take()
+    }
+
+    async fn assert_each_paid_once(&self, customers: &[&str]) {
+        self.settle().await;
+        let charges = self.provider.charges.lock().unwrap().clone();
+        let mut charged = Vec::from_iter(charges.values().map(|it| it["customer"].as_str().unwrap()));
+        charged.sort_unstable();
+        let orders = self.read("shop/orders");
+        assert_eq!((&charged[..], orders.as_array().unwrap().len()), (customers, customers.len()));
+        assert!(orders.as_array().unwrap().iter().all(|it| it[1]["Paid"].is_object()), "{orders}");
+    }
+
+    /// Returns the file that the warning says to delete.
+    async fn holds_its_entries(&self, hook: &Hook) -> String {
+        let warning = async || {
+            assert!(hook.0.try_recv().is_err(), "the entry was posted");
+            let log = fs::read_to_string(self.site.path("bridge.log")).unwrap();
+            Some(log.split_once("Then delete ")?.1.split(['\n', '"']).next()?.to_owned())
+        };
+        eventually("a warning", warning).await
+    }
+}
+
+/// Bug 4023. A call that failed lies between each two orders.
+#[tokio::test]
+async fn lost_orders_wait_for_the_owners_word_and_then_come_back_without_a_second_charge() {
+    let shop = Shop::new(1).await;
+    shop.deploy_edited_checkout(
+        "no-zeros",
+        &[("let order = new_order();", "assert!(pence > 0); let order = new_order();")],
+        "",
+    );
+    let mut bridge = shop.bridge();
+    for customer in CUSTOMERS {
+        shop.site.back_up(&format!("before-{customer}"));
+        shop.order_of(customer).await;
+        assert_eq!(shop.call("shop/place", &format!("free-{customer}"), r#"["nobody", 0]"#).0, 422);
+        shop.settle().await;
+    }
+
+    for customer in CUSTOMERS.into_iter().rev() {
+        drop(bridge);
+        shop.restore_from(&format!("before-{customer}"));
+        bridge = shop.bridge();
+        let (status, held) = shop.ask("/call/shop/place", &["--data", r#"["di", 500]"#]);
+        assert!(status == 503 && held["error"].as_str().unwrap().contains("--lost-calls"), "{status} {held}");
+        assert_eq!(shop.call("shop/place", "cy", r#"["cy", 500]"#).0, 502);
+
+        drop(bridge);
+        bridge = shop.bridge_with(" --lost-calls resend");
+
+        for (number, customer) in (1..).zip(CUSTOMERS) {
+            assert_eq!(shop.order_of(customer).await, number);
+        }
+        shop.assert_each_paid_once(&CUSTOMERS).await;
+    }
+    shop.order_of("di").await;
+    shop.assert_each_paid_once(&["ann", "bob", "cy", "di"]).await;
+}
+
+/// Bug 4023.
+#[tokio::test]
+async fn a_bridge_that_ran_through_the_restore_leaves_the_lost_nonces_unused() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge_with(" --timeout 4");
+    shop.site.back_up("safe");
+    shop.order_of("ann").await;
+    shop.settle().await;
+
+    shop.restore_from("safe");
+
+    let mut tries = 0..;
+    let is_held = async || {
+        let (status, answer) = shop.call("shop/place", &format!("{:?}", tries.next()), r#"["nobody", 13]"#);
+        assert_ne!(status, 200);
+        answer["error"].as_str()?.find("--lost-calls")
+    };
+    eventually("the bridge to notice", is_held).await;
+    drop(bridge);
+    let _bridge = shop.bridge_with(" --lost-calls resend");
+    assert_eq!(shop.order_of("ann").await, 1);
+    shop.settle().await;
+    assert_eq!(shop.provider.charges.lock().unwrap().len(), 1);
+}
+
+/// Bug 814. The cell knows the order by its name, so nothing rests on the bridge's folder.
+#[tokio::test]
+async fn a_basket_is_charged_once_though_the_store_or_the_chain_or_both_have_lost_it() {
+    let shop = Shop::new(1).await;
+    shop.site.back_up("safe");
+    for is_restored in [false, false, true] {
+        if is_restored {
+            shop.restore_from("safe");
+        }
+        fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+        let _bridge = shop.bridge_with(" --forget-lost-keys");
+
+        shop.repeat_until(200, "shop/check_out", "key", r#"["ann", "basket-17", 500]"#).await;
+
+        shop.assert_each_paid_once(&["ann"]).await;
+    }
+}
+
+/// Bug 4015. Bridges of versions 14 to 17 decode this row as a `Lineage` before they post.
+#[tokio::test]
+async fn an_older_bridge_cannot_read_the_lineage_of_a_tenant_whose_cells_have_a_count() {
+    let shop = Shop::new(1).await;
+    let row_of = async |shop: &Shop| {
+        let range = KeyRange::only(Lineage::key(TenantId(1)));
+        shop.site
+            .pool()
+            .read(None, SubnetId(0), vec![range])
+            .await
+            .unwrap()
+            .pages
+            .remove(0)
+            .entries
+            .remove(0)
+            .1
+    };
+    let (origin, first) = (shop.site.cluster.network().id, row_of(&shop).await);
+
+    let moved = row_of(&shop.moved().await).await;
+
+    assert!(decode::<Lineage>(&first).is_err() && decode::<Lineage>(&moved).is_err());
+    assert_eq!(decode::<LineageRow>(&first).unwrap().lineage, None);
+    assert_eq!(decode::<LineageRow>(&moved).unwrap().lineage.unwrap().0[0].network, origin);
+}
+
+/// Bug 2005. The cell makes ids as the SDK did before version 16.
+#[tokio::test]
+async fn entries_with_ids_from_the_time_are_held_once_a_restore_has_lost_one() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let from_the_time = "CHARGES.waiting().insert(&(u128::from(cell::time_us()) << 64)";
+    shop.deploy_edited_checkout(
+        "dated",
+        &[("CHARGES.push(&cell::new_id(&(&customer, pence))", from_the_time)],
+        "",
+    );
+    let place = || shop.site.json("call shop place ann 500 --key .tess/bridge.key");
+    shop.site.back_up("safe");
+    place();
+    let bridge = shop.bridge_with(" --key another.key");
+    let first = hook.next();
+    drop((bridge, first));
+
+    shop.restore_from("safe");
+    place();
+    let _bridge = shop.bridge_with(" --key another.key");
+
+    fs::remove_file(shop.site.path(&shop.holds_its_entries(&hook).await)).unwrap();
+    hook.next();
+}
+
+/// Bug 3073. The settings name a number, which a restore gives to a cell with other keys.
+#[tokio::test]
+async fn entries_are_held_if_a_restore_has_lost_the_cell_that_was_served() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    shop.site.back_up("safe");
+    let open = |name: &str| {
+        let cell = shop
+            .site
+            .json(&format!("deploy checkout.wasm --name {name} --init {}", shop.bridge_key()))["cell"]
+            .take();
+        shop.site.json(&format!("call {name} place ann 500 --key .tess/bridge.key"));
+        cell
+    };
+    let cell = open("north");
+    shop.edit_settings("'shop'", &cell.to_string());
+    let bridge = shop.bridge_with(" --key another.key");
+    let first = hook.next();
+    drop((bridge, first));
+
+    shop.restore_from("safe");
+    assert_eq!(open("renamed"), cell);
+    let _bridge = shop.bridge_with(" --key another.key");
+
+    fs::remove_file(shop.site.path(&shop.holds_its_entries(&hook).await)).unwrap();
+    hook.next();
+}
+
+/// Bug 4057. Each entry that is answered makes way for one with a lower id.
+#[tokio::test]
+async fn the_highest_ids_are_posted_while_lower_ones_keep_coming() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let pushes = r#"
+        #[call] fn push_many(from: u64, count: u64) { (from..from + count).for_each(push_one) }
+        fn push_one(order: u64) { CHARGES.waiting().insert(&order.into(), &Charge { order, customer: "".into(), pence: 1 }) }
+        #[init]"#;
+    let pushes_another = "CHARGES.take(id) { push_one(new_order() + 2_000);";
+    shop.deploy_edited_checkout("rush", &[("#[init]", pushes), ("CHARGES.take(id) {", pushes_another)], "");
+    let _bridge = shop.bridge();
+    shop.site.json("call shop push_many 0 1");
+    let mut unanswered = vec![hook.next()];
+    for from in [1, 501, 1_001, 1_501, 1 << 40] {
+        shop.site.json(&format!("call shop push_many {from} {}", if from < 1 << 40 { 499 } else { 1 }));
+    }
+
+    let is_highest = |_| {
+        let post = unanswered.pop().unwrap_or_else(|| hook.next());
+        let is_highest = post.value["order"] == 1u64 << 40;
+        post.answer(200);
+        is_highest
+    };
+
+    assert!((0..20_000).any(is_highest));
+}
+
+/// Bug 4024.
+#[tokio::test]
+async fn a_request_gets_no_others_answer_when_the_key_to_its_sealed_field_cannot_be_read() {
+    let shop = Shop::new(1).await;
+    shop.deploy_newsletter();
+    let _bridge = shop.bridge();
+    let status = |person| {
+        shop.call("news/subscribe", "form", &json!([{ "person": person, "value": "a" }]).to_string()).0
+    };
+    assert_eq!(["ann", "bob"].map(status), [200, 400]);
+    let file = shop
+        .site
+        .path(".tess/sealing")
+        .join(&shop.site.json("sealing key ann")["key"].as_str().unwrap()[..32]);
+    let key = fs::read(&file).unwrap();
+
+    fs::write(&file, &key[..100]).unwrap();
+    assert_eq!(["ann", "bob"].map(status), [502, 502]);
+    fs::remove_file(&file).unwrap();
+    assert_eq!(["ann", "bob"].map(status), [502, 502]);
+    fs::write(&file, key).unwrap();
+    shop.site.json("sealing destroy ann --confirm");
+    assert_eq!(["ann", "bob"].map(status), [200, 502]);
+}
