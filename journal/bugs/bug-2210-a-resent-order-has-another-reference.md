@@ -35,4 +35,7 @@ That leaves the orders that have numbered references. The bridge now posts refun
 
 **Cost.** The cell's code grew from 239,999 to 245,883 bytes, with the fix of bug 2270. A refund takes one more hop on the loopback. An event that has no numbered charge reads the ledger once for each start of `serve`. Any other reads it, and its orders, for at most a fifth of the time, unless one reading takes over 5 s.
 
-**What cannot be fixed.** Two orders of one amount may both be resent after a restore, and each get the other's numbers. A ledger without `entry` is then the same, row for row, as if they had not, so each refund goes to the other's card.
+**Two orders that swap.** Two orders of one amount may both be resent after a restore, and each get the other's numbers. A ledger without `entry` is then the same, row for row, as if they had not, so each refund went to the other's card, as a tester showed.
+
+But the cell shows which orders may have run twice. A charge's id begins with the second in which its order was made, and a call that a restore has lost runs much later than that. So a refund is now held if its order ran over 2 s from that time, its charge has no `entry`, and another such order has its amount. That spares the events which the third option above would have stopped.
+The test is "two orders that may have swapped their numbers are held, unless the ledger has their entries". It costs a verdict by hand for version 15's orders that were merely slow.

@@ -14,4 +14,10 @@
 
 **Cost.** If two codes are in view in turns, staff read their verdicts in the list.
 
-**What is left.** A copy that directly follows its original still sees that ticket's own "Admit", for what remains of its 3 s. The camera cannot tell it from the original.
+## A copy that directly follows its original
+
+That still saw the ticket's own "Admit" for what remained of its 3 s. The camera cannot tell a copy from the original, but it can see a gap. An admitted code that a frame has lacked, and that comes back 0.4 s or more after its last frame, now gets "Scanned already". So does one that was typed.
+
+A code that is lowered while its verdict is awaited keeps its one "Admit". A shorter gap is taken for a frame that could not be read, so two phones that are swapped within it still look like one.
+
+**Tests.** The last three of `turnstile.test.ts`.

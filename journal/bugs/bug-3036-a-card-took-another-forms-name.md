@@ -15,3 +15,5 @@
 **Cost.** The contact of each abandoned form stays in that browser's storage, where only the last one did.
 
 **A wrong turn.** Rewriting the path to `/` made the static server redirect as for a folder. It is rewritten to `/index.html`.
+
+**Since then** an abandoned form's name and address are removed at the first visit that is a day later, or once the buyer has been erased. The test is "the name and address of an abandoned form are gone a day later".

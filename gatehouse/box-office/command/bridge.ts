@@ -15,6 +15,12 @@ import { CELL_PREFIX, type Tess } from "./tess.ts";
 const RESTART_AFTER_MS = 500;
 /** A provider takes about half a second over a payment, and a thousand turns can come in a second. */
 const POSTS_AT_ONCE = 512;
+/**
+ * A backup that was made during a sale may have caught the bridge's store in the middle of a change. The event can do without it: each
+ * of the office's calls may be repeated, and none has an idempotency key.
+ */
+const DAMAGED_STORE =
+  /^the bridge stopped: (?:cannot open (.+\.redb): .*(?:corrupted|invalid data|fill whole buffer)|(.+\.redb) is damaged)/;
 const PASS_SECONDS = 10 * 365 * 86_400;
 
 /** Repeating the request at once would not help. */
@@ -72,6 +78,10 @@ export class Bridge {
       method: "POST",
       headers: { authorization },
       body: JSON.stringify({ cell: CELL_PREFIX + this.id, ...fields }),
+    }).catch((error: Error) => {
+      // Its process id may be a zombie's or another program's by now, so the next request reads the file again.
+      this.#running = undefined;
+      throw error;
     });
     const answer = JSON.parse(text);
     if (status === 200) return answer;
@@ -111,7 +121,11 @@ export class Bridge {
           onReady();
         });
       } catch (error) {
-        if (!hasServed) throw error;
+        const store = DAMAGED_STORE.exec((error as Error).message)
+          ?.slice(1)
+          .find(Boolean);
+        if (store) renameSync(store, `${store}.damaged`);
+        else if (!hasServed) throw error;
         console.error((error as Error).message);
       }
     }

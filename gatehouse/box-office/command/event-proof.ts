@@ -1,9 +1,8 @@
 // `GET /api/event`: one proof of the event's state, for all the pages that rest. They verify it, so any cache may keep it.
 
 import type { ServerResponse } from "node:http";
-import type { Cell } from "@tessellate/client";
-import type { EventCell } from "../shared/event-cell.ts";
 import { eventViews } from "../shared/event-views.ts";
+import type { Reader } from "./reader.ts";
 
 const RENEWED_AFTER_MS = 400;
 /** Until then, nobody waits for the next one. */
@@ -15,7 +14,7 @@ export class EventProof {
   #renewal?: Promise<void>;
 
   constructor(
-    private readonly cell: Cell<EventCell>,
+    private readonly reader: Reader,
     private readonly headers: Record<string, string>,
   ) {}
 
@@ -42,8 +41,10 @@ export class EventProof {
 
   async #renew(): Promise<void> {
     const [askedMs, signal] = [performance.now(), AbortSignal.timeout(READ_MS_MAX)];
-    const bytes = await this.cell.prove(eventViews(this.cell), { signal }).catch(() => undefined);
+    const { cell } = this.reader;
+    const bytes = await cell.prove(eventViews(cell), { signal }).catch(() => undefined);
     if (bytes) this.#newest = { bytes, askedMs };
+    else void this.reader.lookForRestore();
     this.#renewal = undefined;
   }
 }

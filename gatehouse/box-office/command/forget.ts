@@ -17,11 +17,38 @@ export function forgottenMs(tess: Tess, id: string, buyer: number): number {
   return statSync(tess.fileOf(id, `forgot-${buyer}`), { throwIfNoEntry: false })?.mtimeMs ?? -Infinity;
 }
 
-/** Returns whether it removed a key, and none was missing. It can be run again after any failure. */
-export async function forget(tess: Tess, event: Deployed, buyer: number, provider: string): Promise<boolean> {
+/** What erasing one buyer destroys. */
+interface Erasure {
+  buyer: number;
+  persons: Set<string>;
+  fields: (Field | null)[];
+}
+
+/** Returns for each buyer whether it removed a key, and none was missing. It can be run again after any failure. */
+export async function forget(
+  tess: Tess,
+  event: Deployed,
+  buyers: number[],
+  provider: string,
+): Promise<boolean[]> {
+  const persons = (await tess.run<{ person?: string }>("sealing", "list")).flatMap((it) => it.person ?? []);
+  const [erasures, results] = [[] as Erasure[], [] as boolean[]];
+  for (const buyer of buyers) erasures.push(await plan(tess, event, buyer, persons, provider));
+  await requireNobodyElse(tess, event.terms.id, erasures);
+  const undestroyed = new Set(erasures.flatMap((it) => [...it.persons]));
+  for (const it of erasures) results.push(await erase(tess, event.terms.id, it, undestroyed));
+  return results;
+}
+
+async function plan(
+  tess: Tess,
+  event: Deployed,
+  buyer: number,
+  persons: string[],
+  provider: string,
+): Promise<Erasure> {
   const { id } = event.terms;
   if (!(await tess.read(id, "accounts", buyer))) throw new Error(`there is no buyer ${id}/${buyer}`);
-  const persons = (await tess.run<{ person?: string }>("sealing", "list")).flatMap((it) => it.person ?? []);
   const [contact, card] = await Promise.all(
     ["contacts", "cards"].map((map) => tess.read<Field | null>(id, map, buyer)),
   );
@@ -35,15 +62,45 @@ export async function forget(tess: Tess, event: Deployed, buyer: number, provide
     ...persons.filter((it) => it === personOf(event, buyer) || it === contact?.person),
   ]);
   await requireNoUnheardPayment(id, open, provider);
-  const fields = [contact, card, ...open.map((it) => it.card)];
+  return { buyer, persons: own, fields: [contact, card, ...open.map((it) => it.card)] };
+}
+
+/** Before protocol version 18, a restore could leave one buyer's details under the key of another. */
+async function requireNobodyElse(tess: Tess, id: string, erasures: Erasure[]): Promise<void> {
+  const [buyers, doomed] = [
+    erasures.map((it) => it.buyer),
+    new Set(erasures.flatMap((it) => [...it.persons])),
+  ];
+  const others: string[] = [];
+  for await (const [buyer, { person = "" }] of tess.entries<Field>(id, "contacts"))
+    if (doomed.has(person) && !buyers.includes(buyer)) others.push(`${id}/${buyer}`);
+  if (others.length)
+    throw new Error(
+      `nothing was erased, because a restore has left the details of ${others.join(" and ")} under the same key. To erase those too, name them as well. They keep their tickets, and must give a card again to buy more`,
+    );
+}
+
+async function erase(
+  tess: Tess,
+  id: string,
+  { buyer, persons, fields }: Erasure,
+  undestroyed: Set<string>,
+): Promise<boolean> {
   // A key that is missing here may be in the server's folder, where it still opens the details.
   const hasAll = lostKeys(tess, fields).every((key) => hasKeyFile(tess, key));
+  // Its page must learn of it, but a cell that cannot be told is no reason to keep the details.
+  await tess.call(id, "note_erasure", buyer).catch(({ message }: Error) => {
+    console.error(
+      `the page of ${id}/${buyer} will go on showing the card, until this is run again: ${message}`,
+    );
+  });
   writeFileSync(tess.fileOf(id, `forgot-${buyer}`), `${new Date().toISOString()}\n`, { flush: true });
-  for (const person of own) await tess.run("sealing", "destroy", "--confirm", "--", person);
+  for (const person of persons)
+    if (undestroyed.delete(person)) await tess.run("sealing", "destroy", "--confirm", "--", person);
   // These are in no list, and a backup may bring them back.
   const lost = lostKeys(tess, fields);
   await destroyKeys(tess, lost);
-  return hasAll && own.size + lost.length > 0;
+  return hasAll && persons.size + lost.length > 0;
 }
 
 /** Such a charge will be posted again, and a provider may refuse a repeat that lacks the card. */

@@ -3,6 +3,7 @@
 
 import type { Cell, Seen, View } from "@tessellate/client";
 import type { EventCell } from "../shared/event-cell.ts";
+import type { Reader } from "./reader.ts";
 
 /** One read takes no more ranges. */
 const VIEWS_A_READ = 7;
@@ -21,7 +22,11 @@ export class Lookups {
   readonly #waiting: Lookup[] = [];
   #readers = 0;
 
-  constructor(readonly cell: Cell<EventCell>) {}
+  constructor(private readonly reader: Reader) {}
+
+  get cell(): Cell<EventCell> {
+    return this.reader.cell;
+  }
 
   read<T>(view: View<T>): Promise<Seen<T>> {
     const seen = new Promise<Seen<unknown>>((resolve, reject) =>
@@ -38,7 +43,10 @@ export class Lookups {
       await this.cell.read(views, { signal }).then(
         (seen) => batch.forEach(({ resolve }, index) => resolve({ ...seen, values: seen.values[index] })),
         // In an outage, those behind would only wait to fail too.
-        (error) => [...batch, ...this.#waiting.splice(0)].forEach(({ reject }) => reject(error)),
+        (error) => {
+          void this.reader.lookForRestore();
+          for (const { reject } of [...batch, ...this.#waiting.splice(0)]) reject(error);
+        },
       );
     }
     this.#readers--;

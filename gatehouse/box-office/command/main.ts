@@ -134,17 +134,18 @@ program
   );
 
 program
-  .command("forget <BUYER>")
+  .command("forget <BUYER...>")
   .description("erase a buyer's name, address and card for good. The tickets still work")
   .requiredOption("--confirm", "it cannot be undone")
-  .action(async (buyer: string) => {
-    const [number] = numbersIn(buyer, "17");
-    const isErased = await forget(tess, await tess.deployed(event.terms.id), number, event.provider);
-    console.log(
-      isErased
-        ? `Erased the details of ${buyer}.`
-        : `This folder has no key to the details of ${buyer}, but another may have. Run this wherever \`gatehouse serve\` has run.`,
-    );
+  .action(async (buyers: string[]) => {
+    const numbers = buyers.map((it) => numbersIn(it, "17")[0]);
+    const areErased = await forget(tess, await tess.deployed(event.terms.id), numbers, event.provider);
+    for (const [at, buyer] of buyers.entries())
+      console.log(
+        areErased[at]
+          ? `Erased the details of ${buyer}.`
+          : `This folder has no key to the details of ${buyer}, but another may have. Run this wherever \`gatehouse serve\` has run.`,
+      );
   });
 
 program

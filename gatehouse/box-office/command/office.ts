@@ -16,7 +16,7 @@ import type { Deployed, Tess } from "./tess.ts";
 const FORGOTTEN = "The organiser has just erased your details, so this card was not taken.";
 
 /** The most that each takes of a call's arguments, apart from the text that is sealed. */
-const [ENROLMENT_BYTES, DETAILS_BYTES] = [53, 404];
+const [ENROLMENT_BYTES, DETAILS_BYTES] = [53, 408];
 
 const key = z.string().regex(/^[0-9a-f]{64}$/);
 const bytes = z.string().regex(/^(?:[0-9a-f]{2})*$/);
@@ -106,7 +106,7 @@ export class Office {
     const details = { card: { person, value: card.token }, contact: { person, value: contact } };
     const detailsBytes = DETAILS_BYTES + Buffer.byteLength(card.token + contact.name + contact.email);
     const { value: isNewest, height } = await this.#details
-      .call({ holder: key, given_ms: givenMs, fingerprint, ...details }, detailsBytes)
+      .call({ holder: key, buyer, given_ms: givenMs, fingerprint, ...details }, detailsBytes)
       .finally(async () => {
         if (!isForgotten()) return;
         // The bridge may have sealed them after `forget`, under a new key.

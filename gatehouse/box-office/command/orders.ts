@@ -20,8 +20,11 @@ export function referenceOf(event: string, key: Key, referenceId: string | null)
 
 /** Fails if the cell is of an earlier release. */
 export async function requireThisRelease(tess: Tess, event: string): Promise<void> {
-  await tess.read(event, "reference_ids", [0, 0]).catch(({ message }: Error) => {
-    throw new Error(`${message}\nAfter an upgrade of Gatehouse, run \`gatehouse deploy\` first`);
+  await tess.read(event, "refund_shares").catch((error: Error) => {
+    if (!error.message.includes("refund_shares")) throw error;
+    throw new Error(
+      "the event's cell is of an earlier release of Gatehouse, so run `gatehouse deploy` first",
+    );
   });
 }
 

@@ -17,10 +17,15 @@ export interface Refund {
 export type Decision = { action: "post"; charge: string } | { action: "settle" } | Hold;
 type Hold = { action: "hold"; reason: string };
 
+/** An order's call runs this soon after its device has made it, unless it has waited or has been sent again. */
+const PROMPT_S = 2;
+
 export class RefundCheck {
   readonly #orders: Map<string, PlacedOrder>;
   /** Of the charges without an `entry` that are no present order's. Each may be that of an order which has another number now. */
   readonly #strayAmounts = new Set<number>();
+  /** By amount, how many orders have such a charge and may have run twice. Two of one amount may each have the other's numbers. */
+  readonly #lateOrders = new Map<number, number>();
 
   /** Only refunds of numbered charges need the `orders`, which must have been read after the ledger. */
   constructor(
@@ -35,6 +40,11 @@ export class RefundCheck {
       const due = unmatched.get(it.reference);
       if (due && isOfAmount(due, it)) unmatched.delete(it.reference);
       else if (!it.entry) this.#strayAmounts.add(it.amount);
+    }
+    for (const order of orders) {
+      const { id, reference, amount } = order.charge;
+      if (isNumbered(reference) && mayHaveRunTwice(order) && !ledger.withEntry("charge", id))
+        this.#lateOrders.set(Number(amount), (this.#lateOrders.get(Number(amount)) ?? 0) + 1);
     }
   }
 
@@ -57,16 +67,28 @@ export class RefundCheck {
       return (
         this.ledger.withEntry("charge", BigInt(`0x${charge.split("/")[1]}`).toString())?.reference ?? charge
       );
-    const due = this.#orders.get(order.join("/"))?.charge;
-    if (due?.reference !== charge) return hold("the cell no longer has its order");
+    const placed = this.#orders.get(order.join("/"));
+    if (placed?.charge.reference !== charge) return hold("the cell no longer has its order");
+    const due = placed.charge;
     const own = this.ledger.withEntry("charge", due.id);
     if (own) return own.reference;
     if (this.ledger.hasCharge(due) === "no") return hold(`the provider lacks its charge, ${charge}`);
+    if (mayHaveRunTwice(placed) && this.#lateOrders.get(Number(due.amount))! > 1)
+      return hold(
+        `the provider's charge ${charge} has no \`entry\`, and may be that of another order of its amount`,
+      );
     // The call of an order without an id never ran again, so that one was charged under its own numbers.
     return due.id && this.#strayAmounts.has(Number(due.amount))
       ? hold(`the provider's charge ${charge} has no \`entry\`, and may be that of an order which was lost`)
       : charge;
   }
+}
+
+/** A charge's id begins with the second in which the device made the order. A restore takes longer than a prompt call does. */
+function mayHaveRunTwice({ charge: { id }, time_us }: PlacedOrder): boolean {
+  if (!id) return false;
+  const madeS = Number(BigInt.asUintN(32, BigInt(id) >> 95n));
+  return !(Math.abs(time_us / 1e6 - madeS) <= PROMPT_S);
 }
 
 function hold(reason: string): Hold {

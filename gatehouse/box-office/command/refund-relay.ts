@@ -10,14 +10,18 @@ import type { Provider } from "./provider.ts";
 import { RefundCheck, type Decision, type Refund } from "./refund-check.ts";
 import type { Tess } from "./tess.ts";
 
-/** The ledger may be long, so the pause after reading it is this many times as long as that took. */
+/** The ledger may be long, so a reading serves for this many times as long as it took, and the next waits that long. */
 const PAUSE_FACTOR = 4;
 const PAUSE_MS_MAX = 20_000;
 
 interface Reading {
   check: RefundCheck;
-  /** The refunds that were open before the ledger was read, so that it has whatever a lost history did about them. */
+  /**
+   * The refunds that it may decide, once each. They were open before the ledger was read, so that has whatever was done about them
+   * earlier, by hand or in a lost history. A repeat needs a new reading, since the last post may have moved money.
+   */
   ids: Set<string>;
+  expiresMs: number;
 }
 
 export class RefundRelay {
@@ -61,8 +65,9 @@ export class RefundRelay {
   }
 
   async #decide(id: string, refund: Refund): Promise<Decision> {
-    const known = this.#last && decisionOf(this.#last, id, refund);
-    if (known && known.action !== "hold") return known;
+    const known =
+      this.#last && performance.now() < this.#last.expiresMs && decisionOf(this.#last, id, refund);
+    if (known) return known;
     // A reading that is under way may have begun too early.
     for (let tries = 0; tries < 2; tries++) {
       const decision = decisionOf(await (this.#next ??= this.#read()), id, refund);
@@ -80,7 +85,9 @@ export class RefundRelay {
       const orders = open.some(([, it]) => isNumbered(it.charge))
         ? await readOrders(this.tess, this.event)
         : [];
-      return (this.#last = { check: new RefundCheck(ledger, orders), ids: new Set(open.map(([id]) => id)) });
+      const [check, ids] = [new RefundCheck(ledger, orders), new Set(open.map(([id]) => id))];
+      const expiresMs = performance.now() + PAUSE_FACTOR * (performance.now() - beganMs);
+      return (this.#last = { check, ids, expiresMs });
     } finally {
       const nowMs = performance.now();
       this.#pauseUntilMs = nowMs + Math.min(PAUSE_MS_MAX, PAUSE_FACTOR * (nowMs - beganMs));
@@ -89,12 +96,6 @@ export class RefundRelay {
   }
 }
 
-/** A refund with a reference that is never used twice needs the ledger only to learn whether an earlier release posted its charge. */
 function decisionOf({ check, ids }: Reading, id: string, refund: Refund): Decision | undefined {
-  const { ledger } = check;
-  const isNewEnough =
-    ids.has(id) ||
-    (!isNumbered(refund.charge) &&
-      (!ledger.numberedCharges.length || ledger.withReference("charge", refund.charge).length));
-  return isNewEnough ? check.decide(id, refund) : undefined;
+  return ids.delete(id) ? check.decide(id, refund) : undefined;
 }

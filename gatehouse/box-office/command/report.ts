@@ -41,14 +41,15 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
   const overdue = await awaitVerdicts(tess, id);
   const before = new Ledger(await provider.ledger(id));
   const orders = await readOrders(tess, id);
-  const [after, doubts, isCancelled, terms, sections, contacts] = await Promise.all([
+  const [after, doubts, isCancelled, terms, sections] = await Promise.all([
     provider.ledger(id).then((it) => new Ledger(it)),
     readDoubts(tess, id, overdue, before, orders),
     tess.read(id, "cancelled").then(Boolean),
     tess.read<Terms>(id, "terms"),
     tess.read<[number, Section][]>(id, "sections").then((it) => new Map(it)),
-    tess.read<[number, Field<Contact>][]>(id, "contacts").then((it) => new Map(it)),
   ]);
+  const contacts = new Map<number, Field<Contact>>();
+  for await (const [buyer, it] of tess.entries<Field<Contact>>(id, "contacts")) contacts.set(buyer, it);
   for (const [buyer, { error }] of contacts)
     if (error) throw new Error(`cannot open the details of ${id}/${buyer}: ${error}`);
   const lost = lostKeys(tess, [...contacts.values()]);

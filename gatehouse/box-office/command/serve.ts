@@ -19,6 +19,7 @@ import { pageFiles } from "./page-files.ts";
 import { givePass } from "./passes.ts";
 import { Provider } from "./provider.ts";
 import { ProviderAddresses } from "./provider-change.ts";
+import { Reader } from "./reader.ts";
 import { RefundRelay } from "./refund-relay.ts";
 import { readSecretKey, type Deployed, type Tess } from "./tess.ts";
 import { UnclearCharges } from "./unclear-charges.ts";
@@ -53,7 +54,9 @@ export async function serve(
   const office = provider && new Office(tess, deployed, new Fingerprints(tess, id), bridge, provider);
   const issuerKey = readSecretKey(tess.issuerKeyFile);
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
-  const reader = new Cell(new Client(network), parseCell(cell), EventCell, { module: fromHex(module) });
+  const reader = new Reader(
+    () => new Cell(new Client(network), parseCell(cell), EventCell, { module: fromHex(module) }),
+  );
   const lookups = new Lookups(reader);
   const needOffice = (): Office => {
     if (office) return office;

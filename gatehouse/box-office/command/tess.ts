@@ -8,6 +8,7 @@ import type { Terms } from "../shared/event.ts";
 import { toJson } from "../shared/json.ts";
 
 export const CELL_PREFIX = "event-";
+const ENTRIES_A_READ = 20_000;
 const NOT_DEPLOYED = "this event has not been deployed from this folder. Run `gatehouse deploy` first";
 
 export interface TessOptions {
@@ -136,5 +137,16 @@ export class Tess {
   async read<T>(id: string, item: string, ...key: unknown[]): Promise<Json<T>> {
     const [reading] = await this.run<{ value: Json<T> }>("read", CELL_PREFIX + id, item, ...key.map(toJson));
     return reading.value;
+  }
+
+  /** Of a map by buyer. They are read in parts, so that each read of a large one ends in time, and so they are not of one height. */
+  async *entries<T>(id: string, map: string): AsyncGenerator<[number, Json<T>]> {
+    for (let from = 0; ;) {
+      const words = ["read", CELL_PREFIX + id, map, `--from=${from}`, `--limit=${ENTRIES_A_READ}`];
+      const [{ value }] = await this.run<{ value: [number, Json<T>][] }>(...words);
+      yield* value;
+      if (value.length < ENTRIES_A_READ) return;
+      from = value.at(-1)![0] + 1;
+    }
   }
 }

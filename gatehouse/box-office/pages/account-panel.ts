@@ -31,19 +31,15 @@ export function signInPanel(visit: Visit): TemplateResult {
       <summary>I have no passkey</summary>
       <p>
         Write to the organiser from the address that you gave, and ask to move your account to this device.
-        Reload this page when they have.
+        Then tap this page, or reload it.
       </p>
       ${deviceName(session)}
     </details>
   </section>`;
 }
 
-export function accountPanel(
-  visit: Visit,
-  terms: Terms,
-  { number, passkeys, cardGivenMs }: AccountState,
-): TemplateResult {
-  const { session } = visit.device;
+export function accountPanel(visit: Visit, terms: Terms, account: AccountState): TemplateResult {
+  const [{ session }, { number, passkeys }] = [visit.device, account];
   const add = (): Promise<void> =>
     visit.do("Adding a passkey…", () => addingPasskey(() => addPasskey(visit, terms, number, passkeys)));
   const remove = ({ id }: Passkey): Promise<void> =>
@@ -63,7 +59,7 @@ export function accountPanel(
       ${passkeys.map((it) => html`<li class="row">Passkey ${toHex(it.id).slice(0, 6)} <button ?disabled=${visit.isBusy} @click=${() => remove(it)}>Remove</button></li>`)}
     </ul>
     <button ?disabled=${visit.isBusy} @click=${add}>Add a passkey</button>
-    <p class="hint card" ?hidden=${visit.isOver}>${visit.cardCheck.describe(cardGivenMs, terms)}</p>
+    <p class="hint card" ?hidden=${visit.isOver}>${visit.cardCheck.describe(account, terms)}</p>
     <details ?hidden=${visit.isOver}>
       <summary>Use another card</summary>
       ${cardForm(visit, "Verify the new card")}

@@ -2,10 +2,12 @@
 
 import { browserStore, toHex } from "@tessellate/client";
 import { html, render, type TemplateResult } from "lit-html";
-import { ask, Session, type Welcome } from "../shared/session.ts";
+import { ask, Session, sleep, type Welcome } from "../shared/session.ts";
 import { Keys } from "./keys.ts";
+import { restoreCount } from "./restore-notice.ts";
 
 const CLOCK_TICK_MS = 500;
+const STYLE_AGAIN_AFTER_MS = 3_000;
 
 export interface Device {
   session: Session;
@@ -24,6 +26,8 @@ export function showFailure({ message }: Error): void {
 }
 
 export function startPage(role: "buyer" | "gate", open: (device: Device) => () => TemplateResult): void {
+  document.getElementById("loading")?.remove();
+  void needStyle();
   redraw();
   setInterval(redraw, CLOCK_TICK_MS);
   openDevice(role)
@@ -31,10 +35,20 @@ export function startPage(role: "buyer" | "gate", open: (device: Device) => () =
     .catch(showFailure);
 }
 
+/** A browser asks for a style sheet only once. A script runs after that has come or failed. */
+async function needStyle(): Promise<void> {
+  const link = document.querySelector<HTMLLinkElement>("link[rel=stylesheet]")!;
+  if (getComputedStyle(document.documentElement).getPropertyValue("--is-styled")) return;
+  await sleep(STYLE_AGAIN_AFTER_MS);
+  const again = link.cloneNode() as HTMLLinkElement;
+  again.onerror = needStyle;
+  link.replaceWith(again);
+}
+
 async function openDevice(role: string): Promise<Device> {
   const [welcome, store] = await Promise.all([ask<Welcome>(location.origin, "welcome"), browserStore()]);
   const keys = await Keys.open(store, Object.keys(localStorage), welcome, role);
-  return { session: new Session(location.origin, welcome, keys.all[0], store), keys };
+  return { session: new Session(location.origin, welcome, keys.all[0], store, restoreCount()), keys };
 }
 
 export function deviceName({ key }: Session): TemplateResult {

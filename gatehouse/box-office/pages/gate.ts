@@ -6,6 +6,7 @@ import type { Section, Terms } from "../shared/event.ts";
 import type { Session } from "../shared/session.ts";
 import { Watch } from "../shared/watch.ts";
 import { deviceName, redraw, showFailure, startPage } from "./device.ts";
+import { restoreNotice, watchForRestores } from "./restore-notice.ts";
 import { Turnstile, type Scan } from "./turnstile.ts";
 
 const EVERY_MS = 2_000;
@@ -35,6 +36,7 @@ startPage("gate", ({ session }) => {
       options,
     ),
   );
+  void watchForRestores(session, () => watch.seen?.isStale ?? true);
   let turnstile: Turnstile | undefined;
   return () => {
     const [terms, , name] = watch.seen?.values ?? [];
@@ -54,6 +56,7 @@ startPage("gate", ({ session }) => {
         <p>${terms.title}${name ? ` · ${turnstile.admitted} admitted on this page` : ""}</p>
       </header>
       <main>
+        ${restoreNotice("A ticket that was used in that time can be admitted again. Tell the organiser.")}
         ${watch.seen?.isStale ? html`<p class="notice" role="alert">No connection. Tickets cannot be checked until it is back.</p>` : nothing}
         ${name ? scanner(turnstile, terms) : setUp(session)}
       </main>`;

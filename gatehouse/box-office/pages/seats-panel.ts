@@ -89,12 +89,12 @@ function checkout(
 ): TemplateResult {
   const { section, seats, changes } = basket;
   const pay = (): Promise<void> => visit.pay(basket, account.orders);
-  const card = visit.cardCheck.describe(account.cardGivenMs, terms);
+  const card = visit.cardCheck.describe(account, terms);
   const agree = (): void => ((basket.changes = []), visit.choose(seats));
   return html`<p>
       ${"Seated" in section.layout ? seats.map((seat) => placeName(section, seat)).join(" · ") : nothing}
     </p>
     ${changes.length ? html`<p class="notice row" role="alert">${changes.join(" ")} <button @click=${agree}>OK</button></p>` : nothing}
     <p class="hint card">${card}</p>
-    ${seats.length ? payButton(`Pay ${money(seats.length * section.price, terms)} now`, !visit.isBusy && !changes.length, [visit.status.text, card], pay) : nothing}`;
+    ${seats.length ? payButton(`Pay ${money(seats.length * section.price, terms)} now`, !visit.isBusy && !changes.length && !account.isErased, [visit.status.text, card], pay) : nothing}`;
 }

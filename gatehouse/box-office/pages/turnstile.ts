@@ -8,6 +8,8 @@ import type { Answer, Session } from "../shared/session.ts";
 
 /** An admission shows for this long, so that it is never taken for the next person's. The camera checks a code again only once it has been out of view for as long. */
 const SHOWN_MS = 3_000;
+/** A code that the camera has lacked for this long may have come back in another's hand. A shorter gap is a frame that could not be read. */
+const GONE_MS = 400;
 /** A scan is listed until another is made when its verdict is this old. So no verdict goes while nobody is at the gate. */
 const LISTED_MS = 60_000;
 /** The ids of this tab's calls that have no verdict yet. It is in `sessionStorage`, which outlasts a reload, and which tabs do not share. */
@@ -57,9 +59,9 @@ export class Turnstile {
   admitted = 0;
   /** Newest first. */
   #scans: Scan[] = [];
-  /** The codes that the camera has seen of late, each with the time since which its frames have lacked it. */
-  readonly #inView = new Map<string, number | undefined>();
-  /** Whether the camera has seen an earlier scan's code since the last scan. The last verdict is then only listed, since someone else may be at the gate. */
+  /** The codes that the camera has seen of late, each with the time of its last frame, and that of the first to lack it since. */
+  readonly #inView = new Map<string, { seenMs: number; goneMs?: number }>();
+  /** Whether the camera has seen an earlier scan's code since the last scan, or an admitted code that had left it. The last verdict is then only listed, since someone else may be at the gate. */
   #isRepeat = false;
 
   constructor(
@@ -107,21 +109,20 @@ export class Turnstile {
   /** For each frame, with the code that it shows, if any. A code that stays in view is one scan, unless that ends with "Scan again". */
   sawInCamera(seen: string | undefined): void {
     const [text, nowMs] = [seen && spelt(seen), performance.now()];
-    for (const [other, goneMs = nowMs] of this.#inView) {
-      if (other === text) continue;
-      if (nowMs - goneMs > SHOWN_MS) this.#inView.delete(other);
-      else this.#inView.set(other, goneMs);
-    }
+    for (const [other, it] of this.#inView)
+      if (other !== text && nowMs - (it.goneMs ??= nowMs) > SHOWN_MS) this.#inView.delete(other);
     if (!text) return;
     const [hasStayed, scan] = [
       this.#inView.has(text),
       this.#scans.find((it) => it.isOwn && it.text === text),
     ];
-    this.#inView.set(text, undefined);
+    const before = this.#inView.get(text);
+    const isBack = !before || (before.goneMs !== undefined && nowMs - before.seenMs >= GONE_MS);
+    this.#inView.set(text, { seenMs: nowMs });
     const isSame = hasStayed || scan === this.#last;
     const isRecent = scan && isSame && ageMs(scan) <= SHOWN_MS;
     if (!isRecent && (!hasStayed || scan?.signal.state === "unknown")) this.check(text);
-    else if (scan !== this.#last && !this.#isRepeat) {
+    else if ((scan !== this.#last || (isBack && scan?.signal.state === "admit")) && !this.#isRepeat) {
       this.#isRepeat = true;
       this.redraw();
     }

@@ -11,6 +11,7 @@ import { CardCheck } from "./card-check.ts";
 import { redraw, showFailure, type Device } from "./device.ts";
 import { LastSeen } from "./last-seen.ts";
 import { Status } from "./status.ts";
+import { UnsentOrder } from "./unsent-order.ts";
 
 /** A page that has heard nothing by then shows what it last knew. */
 const OPENING_MS = 3_000;
@@ -33,6 +34,8 @@ export interface AccountState extends Account {
   voided: Set<string>;
   /** When the card that pays was given. */
   cardGivenMs?: bigint;
+  /** Whether the organiser has erased that card since, with the name and the address. */
+  isErased: boolean;
 }
 
 export class Visit {
@@ -45,12 +48,14 @@ export class Visit {
   readonly cardCheck: CardCheck;
   readonly #follower: Follower;
   readonly #lastSeen: LastSeen;
+  readonly #unsentOrder: UnsentOrder;
   readonly #chart = new Watch<[Uint8Array | undefined]>(() => (this.#reviewBasket(), redraw()), showFailure);
   /** The orders for which new codes have been asked, each with the `held_since` of that time. */
   readonly #recoding = new Set<string>();
 
   constructor(readonly device: Device) {
     this.buyer = new Buyer(device.session, device.keys.signedInTo);
+    this.#unsentOrder = new UnsentOrder(this.buyer);
     const keys = device.keys.all.map(publicKeyOf);
     this.#follower = new Follower(device.session, keys, () => this.#show(), showFailure);
     this.#lastSeen = new LastSeen(device.session, this.#follower);
@@ -69,6 +74,16 @@ export class Visit {
 
   get isStale(): boolean {
     return this.#follower.isStale || !!this.#chart.seen?.isStale;
+  }
+
+  /** While the page has no connection, when it last knew the account. */
+  get restingSinceMs(): number | undefined {
+    return this.#follower.restingSinceMs;
+  }
+
+  lookAgain(): void {
+    this.#follower.lookAgain();
+    redraw();
   }
 
   get isBusy(): boolean {
@@ -132,7 +147,7 @@ export class Visit {
   /** Every button goes through here. If another tab has left a call, the buyer chose without knowing its effect, so that is finished instead. */
   do(doing: string, work: () => Promise<string | void>): Promise<void> {
     this.status.clear();
-    if (!this.account || !this.device.session.leftCalls().length) return this.status.run(doing, work);
+    if (!this.account || !this.#hasLeftCalls) return this.status.run(doing, work);
     return this.status.run("Finishing a request from another tab…", async () => {
       await this.#finishLeftCalls();
       throw new Error("A request from another tab came first. Look at what it did, and then try again.");
@@ -146,15 +161,25 @@ export class Visit {
       return this.status.tell("refused", "Your order was not placed, since your card is being changed.");
     const { session } = this.device;
     for (const call of session.leftCalls()) if (call.method === "order") session.cell.client.discard(call);
+    this.#unsentOrder.discard();
     return this.do("Placing your order…", async () => {
-      await this.buyer.order(number, sectionId, section.price, seats);
+      this.#unsentOrder.keep(this.buyer.purchase(number, sectionId, section.price, seats));
+      await this.#unsentOrder.send();
       this.#showBasket(undefined);
       scrollTo({ top: 0 });
     });
   }
 
+  get #hasLeftCalls(): boolean {
+    return this.device.session.leftCalls().length > 0 || this.#unsentOrder.isLeft;
+  }
+
   async #finishLeftCalls(): Promise<void> {
-    const endings = this.device.session.leftCalls().map((call) => this.buyer.resume(call));
+    const calls = this.device.session.leftCalls();
+    const endings = calls.map((call) => this.buyer.resume(call));
+    // A page may have ended between storing an order's call and removing its note.
+    if (calls.some((it) => it.method === "order")) this.#unsentOrder.discard();
+    if (this.#unsentOrder.isLeft) endings.push(this.#unsentOrder.send());
     // The page stays busy until the last has ended, even if an earlier one is refused.
     await Promise.allSettled(endings);
     await Promise.all(endings);
@@ -200,6 +225,8 @@ export class Visit {
       };
     }
     if (holder.seen && number === undefined) this.account = null;
+    // It must not surprise a buyer who gets the account back.
+    if (holder.seen?.isStale === false && number === undefined) this.#unsentOrder.discard();
     if (account.seen && number !== undefined) this.#showAccount(number, account.seen.values);
     this.#reviewBasket();
     redraw();
@@ -209,13 +236,13 @@ export class Visit {
   #enterAccount(): void {
     navigator.storage?.persist().catch(() => {});
     localStorage.setItem(HAD_ACCOUNT_ITEM, toHex(this.device.session.key));
-    if (this.device.session.leftCalls().length)
+    if (this.#hasLeftCalls)
       void this.status.run("Finishing your last request…", () => this.#finishLeftCalls());
   }
 
   #showAccount(
     number: number,
-    [account, orders, passkeys, heldSince, voided, cardGivenMs]: AccountViews,
+    [account, orders, passkeys, heldSince, voided, cardGivenMs, erased]: AccountViews,
   ): void {
     if (!account || toHex(account.holder) !== toHex(this.device.session.key))
       return void (this.account = null);
@@ -232,7 +259,9 @@ export class Visit {
       passkeys: passkeys?.keys ?? [],
       voided: new Set(voided.map(([key]) => key.slice(1).join("/"))),
       cardGivenMs,
+      isErased: erased !== undefined,
     };
+    if (this.account.isErased) this.cardCheck.forgetCard(cardGivenMs);
     this.buyer.heldSince = heldSince ?? null;
     if (isNew) this.#enterAccount();
     if (this.#follower.account.seen!.isStale) return;

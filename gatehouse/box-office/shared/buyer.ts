@@ -19,6 +19,15 @@ export interface GivenCard {
   label?: string | null;
 }
 
+/** What one tap on Pay asks for. */
+export interface Purchase {
+  number: number;
+  section_id: number;
+  price: number;
+  seats: (number | null)[];
+  salt: { time_s: number; random: Uint8Array };
+}
+
 /** The call has no verdict, and the cell does not show its effect. */
 export class Unknown extends Error {}
 
@@ -63,17 +72,27 @@ export class Buyer {
   }
 
   async order(number: number, section_id: number, price: number, seats: (number | null)[]): Promise<null> {
+    return this.place(this.purchase(number, section_id, price, seats));
+  }
+
+  /** Each is a payment of its own. */
+  purchase(number: number, section_id: number, price: number, seats: (number | null)[]): Purchase {
+    const [time_s, random] = [
+      Math.floor(this.session.nowMs() / 1000),
+      crypto.getRandomValues(new Uint8Array(16)),
+    ];
+    return { number, section_id, price, seats, salt: { time_s, random } };
+  }
+
+  async place({ seats, ...purchase }: Purchase, onStored?: () => void): Promise<null> {
     if (this.heldSince === undefined) await this.#readHeldSince();
-    return this.call("order", {
-      number,
-      section_id,
-      price,
-      tickets: seats.map((seat, ticket) => [seat, this.#hash(number, ticket)]),
-      salt: {
-        time_s: Math.floor(this.session.nowMs() / 1000),
-        random: crypto.getRandomValues(new Uint8Array(16)),
-      },
-    });
+    const tickets = seats.map((seat, ticket): [number | null, Uint8Array] => [
+      seat,
+      this.#hash(purchase.number, ticket),
+    ]);
+    return this.#hear(
+      this.session.call<Method>("order", { ...purchase, tickets }, onStored),
+    ) as Promise<null>;
   }
 
   async recode(number: number, tickets: number): Promise<null> {

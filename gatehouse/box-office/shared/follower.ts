@@ -21,6 +21,10 @@ const LEAD_MS = { least: 2_000, most: 10_000 };
 const CROWD = 1_000;
 /** In a crowd, a page whose turn has come rests once nobody has touched it for this long. */
 const IDLE_MS = 120_000;
+/** A page that rests without an account looks for one when it is touched, but no more often than this. */
+const LOOK_GAP_MS = 20_000;
+/** A page that rests says that it is out of date once a poll has taken this long. */
+const POLL_MS_MAX = 8_000;
 const RELAY = { tries: 3, tryMs: 2_000, pauseMs: 500, ageMsMax: 10_000 };
 /** A timer takes no more than 24 days. */
 const TIMER_MS_MAX = 60_000;
@@ -32,7 +36,13 @@ export type AccountViews = [
   heldSince: bigint | undefined,
   voided: Entries<[number, number, number], null>,
   cardGivenMs: bigint | undefined,
+  erased: null | undefined,
 ];
+
+interface Polling {
+  sinceMs: number;
+  timer?: ReturnType<typeof setTimeout>;
+}
 
 /** What the buyer is doing. */
 export interface Activity {
@@ -57,7 +67,7 @@ export class Follower {
   #isStopped = false;
   #timer?: ReturnType<typeof setTimeout>;
   /** It is set while the page rests. */
-  #polling?: { timer?: ReturnType<typeof setTimeout> };
+  #polling?: Polling;
 
   /** `keys` are the public keys of the device, with the session's first. */
   constructor(
@@ -93,6 +103,11 @@ export class Follower {
     return this.#polling !== undefined;
   }
 
+  /** While it rests, when it last knew its account. Only the event is relayed. */
+  get restingSinceMs(): number | undefined {
+    return this.#polling?.sinceMs;
+  }
+
   get isStale(): boolean {
     return [this.event, this.account, ...(this.#hasAccount ? [] : [this.holder])].some(
       (it) => it.seen?.isStale,
@@ -110,6 +125,15 @@ export class Follower {
   /** The buyer has tapped or typed, or the page has come back into view. */
   touch(): void {
     this.#touchedMs = this.session.nowMs();
+    if (!this.#hasAccount && this.#touchedMs - (this.restingSinceMs ?? Infinity) > LOOK_GAP_MS)
+      this.lookAgain();
+    else this.#review();
+  }
+
+  /** Goes live until it has heard of its account once more. */
+  lookAgain(): void {
+    const { client, id } = this.session.cell;
+    this.#neededHeight = client.seen(id.subnet) + 1;
     this.#review();
   }
 
@@ -159,7 +183,7 @@ export class Follower {
     if (liveForMs > 0 || this.#isStopped) {
       clearTimeout(this.#polling?.timer);
       this.#polling = undefined;
-    } else if (!this.#polling) this.#pollLater((this.#polling = {}));
+    } else if (!this.#polling) this.#pollLater((this.#polling = { sinceMs: this.session.nowMs() }));
 
     if (liveForMs <= 0) return this.session.cell.client.disconnect();
     if (this.#isReady || !this.#hasAccount || this.msUntilTurn > this.#leadMs) return;
@@ -195,19 +219,25 @@ export class Follower {
                 cell.entry("held_since", key),
                 cell.map("voided", { from: [number, 0, 0], to: [number + 1, 0, 0] }),
                 cell.entry("given_ms", number),
+                cell.entry("erased", number),
               ],
               options,
             ),
     );
   }
 
-  #pollLater(polling: { timer?: ReturnType<typeof setTimeout> }): void {
+  #pollLater(polling: Polling): void {
+    const show = (seen: Seen<EventViews> | undefined): void => {
+      this.event.seen = seen ?? { ...this.event.seen!, isStale: true };
+      this.#changed();
+    };
     const poll = async (): Promise<void> => {
+      polling.timer = setTimeout(() => show(undefined), POLL_MS_MAX);
       const seen = await this.#readEvent().catch(() => undefined);
       if (this.#polling !== polling) return;
-      this.event.seen = seen ?? { ...this.event.seen!, isStale: true };
-      this.#pollLater(polling);
-      this.#changed();
+      clearTimeout(polling.timer);
+      show(seen);
+      if (this.#polling === polling) this.#pollLater(polling);
     };
     polling.timer = setTimeout(poll, nextPollInMs(this.event.seen!.values, this.session.nowMs()));
   }

@@ -56,8 +56,9 @@ export class Session {
     readonly welcome: Welcome,
     readonly secretKey: Uint8Array,
     store?: Store,
+    restore?: number,
   ) {
-    const client = new Client(welcome.network, { secretKey, store, trustedTimeMs: welcome.time_ms });
+    const client = new Client(welcome.network, { secretKey, store, restore, trustedTimeMs: welcome.time_ms });
     this.cell = new Cell(client, parseCell(welcome.cell), EventCell, { module: fromHex(welcome.module) });
     this.key = client.publicKey;
   }

@@ -1,11 +1,16 @@
 import type { Seen, WatchOptions } from "@tessellate/client";
 
+/** As the client's rule `fresh.silence`, which speaks only of what one subscription has yielded. */
+const SILENCE_MS_MAX = 5_000;
+
 /** The newest certified state of one subject at a time. */
 export class Watch<T> {
   seen?: Seen<T>;
   /** The last height at which `seen` was shown to hold. */
   #height = 0;
   #current?: { subject: unknown; everyMs: number; stop: AbortController };
+  /** It is set from when a subscription takes over what an earlier one has seen, until it hears for itself. */
+  #silence?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly onChange: () => void,
@@ -42,7 +47,18 @@ export class Watch<T> {
         this.#show(seen, seen.stamp.height);
       }
     };
+    if (everyMs === Infinity || !this.seen) this.#endSilence();
+    else
+      this.#silence ??= setTimeout(
+        () => this.#show({ ...this.seen!, isStale: true }, this.#height),
+        SILENCE_MS_MAX,
+      );
     if (everyMs < Infinity) run().catch(this.onFailure);
+  }
+
+  #endSilence(): void {
+    clearTimeout(this.#silence);
+    this.#silence = undefined;
   }
 
   /** Shows an earlier state as stale, if it has heard nothing yet. */
@@ -52,6 +68,7 @@ export class Watch<T> {
 
   #show(seen: Seen<T>, height: number): void {
     [this.seen, this.#height] = [seen, height];
+    this.#endSilence();
     this.onChange();
   }
 }

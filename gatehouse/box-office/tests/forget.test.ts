@@ -7,6 +7,8 @@ import { before, test, type TestContext } from "node:test";
 import { tess } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
 import type { Buyer } from "../shared/buyer.ts";
+import { toJson } from "../shared/json.ts";
+import { keyFile, publicKey } from "./earlier-release.ts";
 import { keyring, openSale, organiser, read, referenceOf } from "./sale.ts";
 
 before(openSale);
@@ -209,4 +211,43 @@ test("an erased buyer's abandoned order does not take the payment of a lost orde
 
   await until("the late payment", async () => payment(1) === "Paid");
   assert.equal(payment(0), "Declined");
+});
+
+// Bug 4005. The details are as an earlier release could leave them after a restore.
+test("a key that seals two buyers' details is destroyed only if both are named", async () => {
+  const [ann, bob] = [await organiser.join("4131"), await organiser.join("4132")];
+  const { person } = read("contacts", String(ann.number));
+  const args = [
+    read("accounts", String(bob.number)).holder,
+    bob.number,
+    read("given_ms", String(bob.number)),
+    read("cards_used", `[${bob.number},0]`),
+    { person, value: "token" },
+    { person, value: { name: "Bob", email: "bob@example.org" } },
+  ];
+  await organiser.killServer();
+  const pass = JSON.parse(
+    tess("passes", "issue", publicKey("event-summer"), `--key=${keyFile("passes")}`),
+  ).pass;
+  tess(
+    "call",
+    `--key=${keyFile("event-summer")}`,
+    `--pass=${pass}`,
+    "event-summer",
+    "set_details",
+    ...args.map(toJson),
+  );
+  await organiser.serve();
+  const names = [ann, bob].map((it) => `summer/${it.number}`);
+  const areOpen = () => [ann, bob].map((it) => !!read("contacts", String(it.number)).value);
+
+  for (const [named, other] of [names, names.toReversed()])
+    await assert.rejects(
+      organiser.run("forget", named, "--confirm"),
+      new RegExp(`nothing was erased.* ${other} `),
+    );
+  assert.deepEqual(areOpen(), [true, true]);
+
+  await organiser.run("forget", ...names, "--confirm");
+  assert.deepEqual(areOpen(), [false, false]);
 });

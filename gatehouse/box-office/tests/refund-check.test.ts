@@ -61,3 +61,30 @@ test("a numbered reference alone settles no charge", () => {
   assert.equal(has("e/1/0", "7", charge("e/2/0", "7")), "yes");
   assert.equal(has("e/ff", "255", charge("e/ff")), "yes");
 });
+
+// Bug 2210. Each order is given by how many seconds after its making it ran.
+test("two orders that may have swapped their numbers are held, unless the ledger has their entries", () => {
+  const actions = (delaysS: number[], hasEntries = false) => {
+    const orders = delaysS.map((delayS, buyer) => {
+      const id = String((1n << 127n) | (1_000n << 95n) | BigInt(buyer));
+      const due = { id, reference: `e/${buyer}/0`, ...money };
+      return {
+        key: [buyer, 0],
+        payment: "Paid",
+        time_us: (1_000 + delayS) * 1e6,
+        charge: due,
+      } as PlacedOrder;
+    });
+    const ledger = new Ledger(
+      orders.map((it) => charge(it.charge.reference, hasEntries ? it.charge.id! : undefined)),
+    );
+    return orders.map(({ key, charge: { reference } }) => {
+      const entry = { reference: `${reference}/0`, charge: reference, order: key, ticket: 0, ...money };
+      return new RefundCheck(ledger, orders).decide("9", entry).action;
+    });
+  };
+
+  assert.deepEqual(actions([60, 1, 70]), ["hold", "post", "hold"]);
+  assert.deepEqual(actions([60, 1, 1]), ["post", "post", "post"]);
+  assert.deepEqual(actions([60, 70], true), ["post", "post"]);
+});

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { pauseAskedBy } from "../../storefront/src/patient-fetch.ts";
 import { Batches } from "../command/batches.ts";
 import { Refused, Unfinished } from "../command/bridge.ts";
 import { Lookups } from "../command/lookups.ts";
@@ -57,7 +58,7 @@ test("a burst of look-ups takes a few reads at a time, and each gets its own val
     [counts.reads, counts.underWay] = [counts.reads + 1, counts.underWay - 1];
     return { values: views };
   };
-  const [lookups, keys] = [new Lookups({ read } as never), [...Array(724).keys()]];
+  const [lookups, keys] = [new Lookups({ cell: { read } } as never), [...Array(724).keys()]];
 
   const seen = await Promise.all(keys.map((key) => lookups.read(key as never)));
 
@@ -100,4 +101,14 @@ test("the items of a call that fails go again alone, but not those of one that m
 test("the draw can be undone", () => {
   const draw = { seed: new Uint8Array(32).fill(3), entrants: 40, time_us: 0n };
   for (let buyer = 0; buyer < 45; buyer++) assert.equal(buyerAt(draw, placeOf(draw, buyer)), buyer);
+});
+
+// Bug 4073.
+test("`Retry-After` is obeyed as seconds and as a date, whatever the device's date is", () => {
+  const date = "Sun, 06 Nov 1994 08:49:37 GMT";
+  const asked = ["12", "Sun, 06 Nov 1994 08:49:49 GMT", "Sun, 06 Nov 1994 08:00:00 GMT", "soon"];
+
+  const pauses = asked.map((it) => pauseAskedBy(new Headers({ date, "retry-after": it })));
+
+  assert.deepEqual(pauses, [12_000, 12_000, 0, 0]);
 });

@@ -2,12 +2,14 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cpSync, mkdirSync } from "node:fs";
+import { cpSync, mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { brotliDecompressSync, gunzipSync } from "node:zlib";
 import { request } from "undici";
 import { scratch } from "../../../sdk/typescript/tests/network.ts";
+import { Bridge } from "../command/bridge.ts";
+import { Tess } from "../command/tess.ts";
 import { until } from "../drill/crowd.ts";
 import { reserveOrigin } from "../drill/ports.ts";
 import { Buyer } from "../shared/buyer.ts";
@@ -100,4 +102,32 @@ test("a server with only the issuer's key lets a buyer order while the first is 
   assert.equal((await fetch(`${site}/api/enrol`, { method: "POST" })).status, 503);
   await organiser.serve();
   await until("the charge", async () => (await payment()) === "Paid");
+});
+
+// Bug 4071.
+test("`serve` starts on a copy of its folder that has caught the bridge's store in a change", async () => {
+  await organiser.killServer();
+  const folder = join(organiser.place.dir, "client", organiser.welcome.network.id);
+  const store = join(
+    folder,
+    readdirSync(folder).find((it) => it.endsWith(".redb"))!,
+  );
+  writeFileSync(store, readFileSync(store).fill(7, 4096));
+
+  await organiser.serve();
+
+  assert.equal(typeof (await organiser.join("7003")).number, "number");
+});
+
+// Bug 4060. The process of the bridge that has gone seems to live on.
+test("a server finds the folder's new bridge once the old one refuses its connection", async () => {
+  const tess = new Tess({ dir: organiser.place.dir, tenant: "1", tess: organiser.place.tess });
+  const [file, bridge] = [tess.fileOf("summer", "bridge"), new Bridge(tess, "summer")];
+  const running = readFileSync(file, "utf8");
+  writeFileSync(file, JSON.stringify({ ...JSON.parse(running), pid: process.pid, address: "127.0.0.1:1" }));
+  await assert.rejects(bridge.read("buyers"), /ECONNREFUSED/);
+
+  writeFileSync(file, running);
+
+  assert.equal((await bridge.read("buyers")).value, read("buyers"));
 });

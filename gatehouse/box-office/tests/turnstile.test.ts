@@ -31,7 +31,7 @@ function openGate(context: TestContext) {
     await setImmediate();
     return turnstile.signal.headline;
   };
-  const see = (code: string) => ((nowMs += 200), turnstile.sawInCamera(code));
+  const see = (code?: string) => ((nowMs += 200), turnstile.sawInCamera(code));
   return { turnstile, see, answer, show: (code: string) => (see(code), answer()) };
 }
 
@@ -61,4 +61,34 @@ test("nor one that arrives later, for a code that was typed", async (context) =>
 
   assert.equal(await answer(), "Scanned already");
   assert.equal(turnstile.earlier[0].signal.state, "admit");
+});
+
+// Bug 3035. Frames are 200 ms apart, and an admission shows for 3 s.
+test("a code that has left the camera's view never sees its admission again", async (context) => {
+  for (const emptyFrames of [1, 2, 5, 13]) {
+    const { turnstile, see, show } = openGate(context);
+    assert.equal(await show(A), "Admit");
+    for (let frame = 0; frame < emptyFrames; frame++) see();
+
+    assert.equal(await show(A), "Scanned already");
+    assert.equal(turnstile.admitted, 1);
+  }
+});
+
+test("nor does the copy of one that was typed", async (context) => {
+  const { turnstile, show, answer } = openGate(context);
+  turnstile.check(A);
+  assert.equal(await answer(), "Admit");
+
+  assert.equal(await show(A), "Scanned already");
+});
+
+test("a frame that could not be read, or a code that is lowered while it waits, costs no admission", async (context) => {
+  const { turnstile, see, show, answer } = openGate(context);
+  for (const code of [A, undefined, undefined, undefined, A]) see(code);
+  assert.equal(await answer(), "Admit");
+
+  turnstile.sawInCamera(undefined);
+
+  assert.equal(await show(A), "Admit");
 });

@@ -25,10 +25,17 @@ export async function fetchPatiently<T>(
     const answer = text === undefined ? undefined : judge(response!.status, text);
     if (answer !== undefined) return answer;
     if (signal.aborted) tryMs *= 2;
-    const askedMs = 1000 * Number(response?.headers.get("retry-after")) || 0;
+    const askedMs = response ? pauseAskedBy(response.headers) : 0;
     const sleepMs = Math.min(askedMs + pauseMs * (0.5 + Math.random()), leftMs());
     await new Promise((wake) => setTimeout(wake, sleepMs));
   }
+}
+
+/** In ms. A date counts from the answer's own, since the device's may be wrong. */
+export function pauseAskedBy(headers: Headers): number {
+  const asked = headers.get("retry-after") ?? "";
+  if (/^\d+$/.test(asked)) return 1000 * Number(asked);
+  return Math.max(0, Date.parse(asked) - (Date.parse(headers.get("date") ?? "") || Date.now())) || 0;
 }
 
 /** A proxy or a captive portal may answer with anything. */

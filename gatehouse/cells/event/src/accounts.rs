@@ -64,6 +64,7 @@ impl Account {
 
 #[call]
 pub fn add_passkey(passkey: Passkey, approval: Option<Approval>) -> Result<(), Refusal> {
+    reserve::refill();
     change_passkeys(Account::of_caller()?.0, |passkeys, site| passkeys.add(site, passkey, approval.as_ref()))
 }
 
@@ -79,6 +80,7 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
     account.recent_sign_ins_us.retain(|time_us| now_us - time_us < HOUR_US);
     require(account.recent_sign_ins_us.len() < SIGN_INS_AN_HOUR, Refusal::TooManySignIns)?;
     account.recent_sign_ins_us.push(now_us);
+    reserve::refill();
     change_passkeys(buyer, |passkeys, site| passkeys.sign_in(site, session, &approval))?;
     hand_over(buyer, account, session)
 }

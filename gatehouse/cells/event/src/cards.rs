@@ -4,6 +4,7 @@ use tess_cell::prelude::*;
 
 use crate::accounts::{self, ACCOUNTS, Account, BUYERS, HOLDERS};
 use crate::orders::ORDERS;
+use crate::refunds::CANCELLED;
 use crate::terms::Terms;
 use crate::{Refusal, is_organiser, require, require_office, reserve};
 
@@ -15,6 +16,7 @@ const REKEYED_AT_ONCE: usize = 400;
 const SEALING_KEY_ID_BYTES: usize = 16;
 /// What a row of [`CARDS`] stores beside its sealed bytes.
 const CARD_ROW_BYTES: u32 = 38;
+const ERASED_ROW_BYTES: u32 = 35;
 
 /// By [`Fingerprint`], the buyer who first used each card. Stored types write aliases out, so that upgrades need no `replaces!`.
 #[stored]
@@ -38,6 +40,10 @@ pub const CONTACTS: Map<u32, Sealed<Contact>> = Map::new("contacts");
 #[stored]
 pub const GIVEN_MS: Map<u32, u64> = Map::new("given_ms");
 
+/// The buyers whose details the organiser has erased, and who have given none since. Their pages could not tell otherwise.
+#[stored]
+pub const ERASED: Map<u32, ()> = Map::new("erased");
+
 /// [`KEYED`], and then a MAC of the provider's id for a card. Only the organiser has its key, so nobody else can test a guess.
 pub type Fingerprint = [u8; 16];
 
@@ -60,6 +66,7 @@ pub struct Enrolment {
 #[data]
 pub struct Details {
     pub holder: PublicKey,
+    pub buyer: u32,
     pub given_ms: u64,
     pub fingerprint: Fingerprint,
     pub card: Sealed<String>,
@@ -133,37 +140,47 @@ pub(crate) fn count_decline((buyer, number): (u32, u32), token: &Sealed<String>,
 }
 
 /// Makes the card the one that pays. Requests can overtake each other, so it changes nothing and replies `false` if the buyer has given one later.
+///
+/// `buyer` is whose key seals the details. A restore can give the holder another number before this call runs, which is then refused.
 #[call]
 pub fn set_details(
     holder: PublicKey,
+    buyer: u32,
     given_ms: u64,
     fingerprint: Fingerprint,
     card: Sealed<String>,
     contact: Sealed<Contact>,
 ) -> Result<bool, Refusal> {
-    require_office()?;
-    Details { holder, given_ms, fingerprint, card, contact }.set()
+    require_cards_are_taken()?;
+    Details { holder, buyer, given_ms, fingerprint, card, contact }.set()
 }
 
 /// [`set_details`] for each in turn, with `None` for a refusal.
 #[call]
 pub fn set_details_all(items: Vec<Details>) -> Result<Vec<Option<bool>>, Refusal> {
-    require_office()?;
+    require_cards_are_taken()?;
     Ok(items.into_iter().map(|item| item.set().ok()).collect())
+}
+
+/// A card that came behind a cancellation's sweep would stay for good.
+fn require_cards_are_taken() -> Result<(), Refusal> {
+    require_office()?;
+    require(CANCELLED.get().is_none(), Refusal::Cancelled)
 }
 
 impl Details {
     /// Nothing undoes an item, so it must refuse before it writes.
     #[inline(never)]
     fn set(self) -> Result<bool, Refusal> {
-        let Self { holder, given_ms, fingerprint, card, contact } = self;
-        let buyer = HOLDERS.get(&holder).ok_or(Refusal::Forbidden)?;
+        let Self { holder, buyer, given_ms, fingerprint, card, contact } = self;
+        require(HOLDERS.get(&holder) == Some(buyer), Refusal::Forbidden)?;
         require(FINGERPRINTS.get(&fingerprint) == Some(buyer), Refusal::Forbidden)?;
         if GIVEN_MS.get(&buyer) > Some(given_ms) {
             return Ok(false);
         }
         let account = Account::get(buyer)?;
         if has_other_sealing_key(buyer, &card) {
+            ERASED.remove(&buyer);
             CARDS_USED.range((buyer, 0)..=(buyer, u32::MAX)).for_each(|(_, used)| DECLINES.remove(&used));
         }
         CARDS_USED.insert(&(buyer, account.orders), &fingerprint);
@@ -176,6 +193,17 @@ impl Details {
         CONTACTS.insert(&buyer, &contact);
         Ok(true)
     }
+}
+
+/// The organiser is about to destroy the buyer's sealing key.
+#[call]
+pub fn note_erasure(buyer: u32) -> Result<(), Refusal> {
+    require(is_organiser(), Refusal::Forbidden)?;
+    if CARDS.get(&buyer).is_some() && ERASED.get(&buyer).is_none() {
+        reserve::take_out(reserve::NONCE_BYTES + ERASED_ROW_BYTES);
+        ERASED.insert(&buyer, &());
+    }
+    Ok(())
 }
 
 /// Returns how much storage that frees.
@@ -204,7 +232,7 @@ pub fn rekey(pairs: Vec<(Fingerprint, Fingerprint)>) -> Result<Vec<Fingerprint>,
         }
     }
     if ORDERS.range((0, 0)..).next().is_some() && reserve::RESERVE.get().is_none() {
-        reserve::keep_for(0);
+        reserve::keep_for(0, 0);
     }
     Ok(unkeyed().take(REKEYED_AT_ONCE).collect())
 }

@@ -16,7 +16,7 @@ pub const DECLINES_MAX: u32 = 3;
 /// It bounds what one buyer can store.
 pub const ORDERS_MAX: u32 = 50;
 /// What a row of [`UNCLEAR_CHARGES`] stores beside its text, at most.
-const UNCLEAR_ROW_BYTES: u32 = 56;
+const UNCLEAR_ROW_BYTES: u32 = 60;
 
 /// By buyer, and by the order's number among that buyer's.
 #[stored]
@@ -104,7 +104,7 @@ pub fn order(
     account.tickets += tickets.len() as u32;
     require(account.tickets <= terms.tickets_per_buyer.into(), Refusal::Limit)?;
     venue::take(section_id, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
-    reserve::keep_for(tickets.len() as u32);
+    reserve::keep_for(tickets.len() as u32, refunds::bytes_for_one(&terms));
 
     let ticket = |(seat, code_hash)| Ticket { seat, code_hash, admission: None, refund: None };
     let (time_us, tickets) = (cell::time_us(), tickets.into_iter().map(ticket).collect());

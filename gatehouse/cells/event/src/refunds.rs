@@ -1,26 +1,30 @@
 //! Refunds, of one ticket or of a whole event. A ticket stops working when its refund begins, and its place is freed when that ends.
 
+use tess_cell::Pace;
 use tess_cell::prelude::*;
 
 use crate::abandoned::ABANDONED;
 use crate::accounts::{ACCOUNTS, Account};
+use crate::cards::CARDS;
 use crate::orders::{ORDERS, Order, Payment, has_moved_money};
 use crate::terms::Terms;
 use crate::{
     Refusal, cards, is_organiser, payment_ids, require, require_office_or_organiser, reserve, venue,
 };
 
-/// A sweep leaves the rest to the next block once it has written this many orders and refunds, which is well within a message's gas.
-const SWEEP_WRITES: usize = 500;
+/// One step of a sweep looks at no more orders, tickets and cards. [`Pace`] takes fewer if that is too much for a message's gas.
+const SWEEP_ROWS_MAX: u32 = 1_000;
 /// It also stops after this many bytes, so that it still fits when most of the reserve is gone.
 const SWEEP_BYTES_MAX: u32 = reserve::SWEEP_BYTES / 4;
-/// What a refund stores beside its entry's value. It is less than was kept for the ticket's admission, so a return leaves the reserve whole.
+/// What a refund stores beside its entry's value.
 const ENTRY_OVERHEAD_BYTES: u32 = 49;
 const VOIDED_ROW_BYTES: u32 = 40;
-/// It holds a sweep's timer.
-const TIMER_BYTES: u32 = 256;
-/// It holds the organiser's nonce, [`CANCELLED`] and the first sweep's timer.
-const CANCEL_BYTES: u32 = 2 * TIMER_BYTES;
+/// The most that a [`Refund`] has beside two copies of the event's id.
+const ENTRY_BYTES: u32 = 103;
+/// What the timer [`sweep`] stores until it runs.
+const STEP_TIMER_BYTES: u32 = 73;
+/// It holds the organiser's nonce, [`CANCELLED`], [`SWEPT_TO`] and the timer [`pace_sweep`].
+const CANCEL_BYTES: u32 = 512;
 
 #[stored]
 pub const REFUNDS: Outbox<Refund> = Outbox::new("refunds");
@@ -32,6 +36,19 @@ pub const VOIDED: Map<(u32, u32, u8), ()> = Map::new("voided");
 /// When the event was cancelled.
 #[stored]
 pub const CANCELLED: Value<u64> = Value::new("cancelled");
+
+/// It is there while a cancellation has more to do.
+#[stored]
+pub const SWEPT_TO: Value<Sweep> = Value::new("swept_to");
+
+/// Where a cancellation goes on. It takes the orders first, and then the cards of those who have none.
+#[data]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sweep {
+    pub has_done_orders: bool,
+    pub buyer: u32,
+    pub number: u32,
+}
 
 #[data]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,45 +132,76 @@ pub fn refunded(id: u128, status: u16) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// Ends the sale, closes the gates and refunds every ticket. Calling it again retries the refunds that were rejected.
+/// Ends the sale, closes the gates, refunds every ticket and removes every card. Calling it again retries the refunds that were rejected.
 #[call]
 pub fn cancel() -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
     reserve::release_for_sweep(CANCEL_BYTES);
     CANCELLED.set(&CANCELLED.get().unwrap_or(cell::time_us()));
-    sweep::at(cell::time_us(), &(0, 0));
+    if SWEPT_TO.get().is_none() {
+        pace_sweep::at(cell::time_us(), &Pace::up_to(SWEEP_ROWS_MAX));
+    }
+    SWEPT_TO.set(&Sweep { has_done_orders: false, buyer: 0, number: 0 });
     Ok(())
+}
+
+#[timer]
+fn pace_sweep(pace: Pace) {
+    pace.go_on(SWEPT_TO.get(), sweep::at, pace_sweep::at);
+    if SWEPT_TO.get().is_some() {
+        reserve::release_for_sweep(STEP_TIMER_BYTES);
+    }
 }
 
 /// It passes over orders that are still being charged, which `charged` refunds.
 ///
-/// An answered refund returns its room to the reserve, but for a byte and its share of this timer. The buyer's card, which nothing can charge
-/// any more, makes up for those. So an event of any size is refunded over its quota.
+/// An answered refund returns its room to the reserve, but for a byte. The buyer's card, which nothing can charge any more, makes up
+/// for that. So an event of any size is refunded over its quota.
 #[timer]
-fn sweep(from: (u32, u32)) {
-    let (terms, mut writes, mut bytes, mut freed_bytes) = (Terms::get(), 0, TIMER_BYTES, 0);
-    for (key, mut order) in ORDERS.range(from..) {
-        if writes >= SWEEP_WRITES || bytes >= SWEEP_BYTES_MAX {
-            sweep::at(cell::time_us(), &key);
-            break;
+fn sweep(rows: u32) {
+    let Some(mut at) = SWEPT_TO.get() else { return };
+    let (terms, mut rows, mut bytes, mut freed_bytes) = (Terms::get(), rows, 0, STEP_TIMER_BYTES);
+    SWEPT_TO.set(&loop {
+        if rows == 0 || bytes >= SWEEP_BYTES_MAX {
+            break at;
         }
-        for ticket in 0..order.tickets.len() as u8 {
-            if begin(&terms, key, &mut order, ticket) {
-                bytes += stored_bytes(&terms, key, &order, ticket);
-                writes += 1;
+        rows -= 1;
+        if at.has_done_orders {
+            let Some((buyer, _)) = CARDS.range(at.buyer..).next() else {
+                SWEPT_TO.clear();
+                return reserve::exchange(bytes, freed_bytes);
+            };
+            at.buyer = buyer;
+        } else if let Some((key, mut order)) = ORDERS.range((at.buyer, at.number)..).next() {
+            let bytes_before = bytes;
+            for ticket in 0..order.tickets.len() as u8 {
+                if begin(&terms, key, &mut order, ticket) {
+                    bytes += stored_bytes(&terms, key, &order, ticket);
+                }
+                rows = rows.saturating_sub(1);
             }
+            if bytes > bytes_before {
+                order.save(key);
+            }
+            (at.buyer, at.number) = (key.0, key.1 + 1);
+        } else {
+            at = Sweep { has_done_orders: true, buyer: 0, number: 0 };
+            continue;
         }
-        order.save(key);
-        freed_bytes += cards::remove(key.0);
-        writes += 1;
-    }
+        freed_bytes += cards::remove(at.buyer);
+    });
     // A timer's storage is checked when it ends. If the reserve is short, it is deferred until answered refunds have refilled that.
-    reserve::release_for_sweep(bytes.saturating_sub(freed_bytes));
+    reserve::exchange(bytes, freed_bytes);
 }
 
 #[inline(never)]
 fn stored_bytes(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) -> u32 {
     Refund::new(terms, key, order, ticket).bytes() + ENTRY_OVERHEAD_BYTES
+}
+
+/// What one ticket's refund may store while it is open.
+pub(crate) fn bytes_for_one(terms: &Terms) -> u32 {
+    ENTRY_BYTES + 2 * terms.id.len() as u32 + ENTRY_OVERHEAD_BYTES + VOIDED_ROW_BYTES
 }
 
 fn make_room(terms: &Terms, key: (u32, u32), order: &Order, ticket: u8) {

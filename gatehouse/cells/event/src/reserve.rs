@@ -5,11 +5,11 @@
 
 use tess_cell::prelude::*;
 
-/// It holds the refunds that await the provider.
+/// It holds what no ticket has a share for: gates, restored accounts, and the refunds of tickets from before protocol version 18.
 pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 /// What an admission adds to its order, at most.
 const ADMISSION_BYTES: u32 = 60;
-/// It holds a gate or an account's new holder, and the padding for its nonce.
+/// It holds a gate or an account's new holder, the padding for its nonce, and the organiser's nonce.
 pub(crate) const NEW_KEY_BYTES: u32 = 512;
 /// What a key's nonce takes of its tenant's storage.
 pub(crate) const NONCE_BYTES: u32 = 64;
@@ -21,6 +21,10 @@ const PAGE_OVERHEAD_BYTES: u32 = 36;
 
 #[stored]
 pub const RESERVE: Value<Reserve> = Value::new("reserve");
+
+/// How much of the reserve orders have added for their tickets' refunds. It stays when those end, for the rows that they leave.
+#[stored]
+pub const REFUND_SHARES: Value<u32> = Value::new("refund_shares");
 
 /// Zeros, in pages of which only the last may be short.
 #[stored]
@@ -37,9 +41,11 @@ pub struct Reserve {
     pub held: u32,
 }
 
-pub(crate) fn keep_for(tickets: u32) {
+/// Each ticket gets a share for its admission, and `refund_bytes` for its refund.
+pub(crate) fn keep_for(tickets: u32, refund_bytes: u32) {
     let mut reserve = RESERVE.get().unwrap_or(Reserve { wanted: SWEEP_BYTES, held: 0 });
-    reserve.wanted += tickets * ADMISSION_BYTES;
+    reserve.wanted += tickets * (ADMISSION_BYTES + refund_bytes);
+    REFUND_SHARES.set(&(spare_wanted() - SWEEP_BYTES + tickets * refund_bytes));
     reserve.add(REFILL_BYTES_MAX);
 }
 
@@ -52,7 +58,8 @@ pub(crate) fn release_for_nonce(key: &PublicKey) -> bool {
     NONCE_PADDING.get(key).inspect(|_| NONCE_PADDING.remove(key)).is_some()
 }
 
-/// Makes up for what has been taken out, so that the sale cannot have that room.
+/// Makes up for what has been taken out, so that the sale and passkeys cannot have that room.
+#[inline(never)]
 pub(crate) fn refill() {
     if let Some(reserve) = RESERVE.get().filter(|it| it.held < it.wanted) {
         reserve.add(REFILL_BYTES_MAX);
@@ -76,17 +83,29 @@ pub(crate) fn release_for(tickets: u32) {
 /// It leaves the admissions' share.
 pub(crate) fn take_out(bytes: u32) {
     if let Some(reserve) = RESERVE.get() {
-        let spare = reserve.held.saturating_sub(reserve.wanted - SWEEP_BYTES);
+        let spare = reserve.held.saturating_sub(reserve.wanted - spare_wanted());
         reserve.hold(reserve.held - bytes.min(spare));
     }
 }
 
 /// A cancelled event admits nobody, so its sweep may have the admissions' share too.
-#[inline(never)]
 pub(crate) fn release_for_sweep(bytes: u32) {
+    exchange(bytes, 0);
+}
+
+/// For a step of the sweep, which has stored `bytes` and freed others.
+#[inline(never)]
+pub(crate) fn exchange(bytes: u32, freed_bytes: u32) {
     if let Some(reserve) = RESERVE.get() {
-        reserve.hold(padding_within(reserve.stored_bytes().saturating_sub(bytes)));
+        let held = padding_within((reserve.stored_bytes() + freed_bytes).saturating_sub(bytes));
+        reserve.hold(held.min(reserve.wanted.max(reserve.held)));
     }
+}
+
+/// All that is wanted but the admissions' share.
+#[inline(never)]
+fn spare_wanted() -> u32 {
+    SWEEP_BYTES + REFUND_SHARES.get().unwrap_or(0)
 }
 
 /// The most padding that takes no more storage than this.
@@ -101,7 +120,7 @@ impl Reserve {
     }
 
     fn without(&self, tickets: u32) -> Self {
-        Self { wanted: SWEEP_BYTES.max(self.wanted - tickets * ADMISSION_BYTES), held: self.held }
+        Self { wanted: spare_wanted().max(self.wanted - tickets * ADMISSION_BYTES), held: self.held }
     }
 
     fn add(&self, bytes: u32) {

@@ -30,10 +30,11 @@ fn an_item_of_a_batch_that_is_refused_changes_nothing_and_spares_the_others() {
         [(1, 0), (2, 5), (3, 5), (2, 5), (4, 6)].map(|(at, card)| (buyer(at).key(), fingerprint(card)));
     let enrolments =
         Vec::from(cards.map(|(holder, fingerprint)| Enrolment { holder, fingerprint, signed_in_to: None }));
-    let details = Vec::from(cards.map(|(holder, fingerprint)| {
-        let (card, contact) = (Sealed::from_bytes(vec![1]), Sealed::from_bytes(vec![]));
-        Details { holder, given_ms: 0, fingerprint, card, contact }
-    }));
+    let details =
+        Vec::from_iter(cards.into_iter().zip([1, 1, 2, 1, 2]).map(|((holder, fingerprint), buyer)| {
+            let (card, contact) = (Sealed::from_bytes(vec![1]), Sealed::from_bytes(vec![]));
+            Details { holder, buyer, given_ms: 0, fingerprint, card, contact }
+        }));
     assert_eq!(net.call(&buyer(0), enrol_all::call(cell, &enrolments)), refused(Refusal::Forbidden));
 
     let numbers = net.call(&office(), enrol_all::call(cell, &enrolments)).unwrap();
@@ -92,8 +93,9 @@ fn details_come_only_from_the_office_for_the_present_holder_and_an_order_needs_t
     festival.net.call(&office(), enrol::call(cell, &buyer(1).key(), &fingerprint(1), &None)).unwrap();
     assert_eq!(festival.order(1, FIELD, &[None]), refused(Refusal::NoCard));
 
-    for (caller, holder) in [(buyer(1), buyer(1)), (office(), buyer(0))] {
-        let call = set_details::call(cell, &holder.key(), &0, &fingerprint(1), &card, &contact);
+    for (caller, holder) in [(buyer(1), 1), (office(), 0)] {
+        let call =
+            set_details::call(cell, &buyer(holder).key(), &holder, &0, &fingerprint(1), &card, &contact);
         assert_eq!(festival.net.call(&caller, call), refused(Refusal::Forbidden));
     }
     assert_eq!(festival.enrol(&buyer(1), 1), Ok(1));
@@ -127,4 +129,13 @@ fn a_passkey_whose_client_escapes_slashes_signs_in() {
     let approval = phone.sign(Approval { client_data, ..usual });
 
     assert_eq!(net.call(&office(), sign_in::call(cell, &0, &session, &approval)), Ok(()));
+}
+
+/// Bug 4005. The call was signed before a restore, after which its holder joined again and got another number.
+#[test]
+fn details_that_are_sealed_for_one_buyer_are_never_stored_for_another() {
+    let mut festival = Festival::on_sale(2);
+
+    assert_eq!(festival.seal_for(0, &buyer(1), 1, 0), refused(Refusal::Forbidden));
+    assert_eq!(festival.seal_for(1, &buyer(1), 1, 0), Ok(true));
 }

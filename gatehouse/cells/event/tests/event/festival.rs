@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gatehouse_event::Refusal;
-use gatehouse_event::accounts::{ACCOUNTS, HELD_SINCE};
+use gatehouse_event::accounts::{ACCOUNTS, HELD_SINCE, HOLDERS};
 use gatehouse_event::cards::{Fingerprint, enrol, set_details};
 use gatehouse_event::gates::{Code, CodeHash, set_gate};
 use gatehouse_event::orders::{CHARGES, charged, order};
@@ -101,12 +101,24 @@ impl Festival {
     }
 
     pub(crate) fn set_details(&mut self, user: &User, card: u32, given_ms: u64) -> Outcome<bool, Refusal> {
+        let buyer = self.net.entry(self.cell, &HOLDERS, &user.key()).unwrap_or_default();
+        self.seal_for(buyer, user, card, given_ms)
+    }
+
+    /// The details are sealed under `buyer`'s key.
+    pub(crate) fn seal_for(
+        &mut self,
+        buyer: u32,
+        user: &User,
+        card: u32,
+        given_ms: u64,
+    ) -> Outcome<bool, Refusal> {
         let (key_id, nonce_and_tag) = ([self.sealing_key; 16], [0; 40]);
         let token = Sealed::from_bytes([&key_id[..], &nonce_and_tag, &card.to_le_bytes()].concat());
         let (holder, contact) = (user.key(), Sealed::from_bytes(vec![]));
         self.net.call(
             &office(),
-            set_details::call(self.cell, &holder, &given_ms, &fingerprint(card), &token, &contact),
+            set_details::call(self.cell, &holder, &buyer, &given_ms, &fingerprint(card), &token, &contact),
         )
     }
 

@@ -1,4 +1,5 @@
 mod accounts;
+mod cancelling;
 mod festival;
 mod gates;
 mod payments;

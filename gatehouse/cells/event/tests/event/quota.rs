@@ -1,15 +1,17 @@
 //! Payments under a quota that is full, or that the operator has lowered below what is stored.
 
 use gatehouse_event::Refusal;
+use gatehouse_event::accounts::{add_passkey, restore};
 use gatehouse_event::gates::{admit, set_gate};
 use gatehouse_event::orders::{CHARGES, UNCLEAR_CHARGES, charged};
 use gatehouse_event::refunds::{cancel, refund};
 use gatehouse_event::reserve::RESERVE;
 use gatehouse_event::terms::amend;
 use gatehouse_event::venue::Layout;
+use tess_cell::passkey::Passkey;
 use tess_kit::{Quotas, User};
 
-use crate::festival::{FIELD, Festival, HOUR, code, office, refused};
+use crate::festival::{FIELD, Festival, HOUR, buyer, code, office, refused};
 
 fn exceed_quota_by(Festival { net, cell, .. }: &mut Festival, bytes: u64) {
     let storage_bytes = net.usage(cell.subnet, cell.tenant).levels.storage_bytes - bytes;
@@ -73,4 +75,65 @@ fn a_full_store_lists_a_charge_that_has_no_verdict() {
     assert_eq!(net.call(&office(), charged::call(cell, &id, &400)), refused(Refusal::NoVerdict));
 
     assert_eq!(net.entries(cell, &UNCLEAR_CHARGES), [(id, charge.reference)]);
+}
+
+/// Bug 4070. The provider answers none of them.
+#[test]
+fn a_full_store_takes_a_return_of_every_ticket_and_the_organisers_calls_after_them() {
+    let (mut festival, owner) = (Festival::on_sale(250), User::owner());
+    (0..250).for_each(|who| festival.order(who, FIELD, &[None; 4]).unwrap());
+    let (paid, cell) = (festival.answer_charges(200), festival.cell);
+    exceed_quota_by(&mut festival, 0);
+
+    for (who, ticket) in (0..250).flat_map(|who| (0..4).map(move |ticket| (who, ticket))) {
+        let caller = if who < 240 { &buyer(who) } else { &owner };
+        festival.net.call(caller, refund::call(cell, &who, &0, &ticket)).unwrap();
+    }
+
+    festival.net.call(&owner, restore::call(cell, &0, &[7; 32])).unwrap();
+    festival.net.call(&owner, set_gate::call(cell, &[8; 32], &Some("north".into()))).unwrap();
+    assert_eq!(festival.answer_refunds(200), paid);
+}
+
+/// Bug 4070.
+#[test]
+fn passkeys_cannot_take_the_room_that_the_organisers_calls_free() {
+    let (mut festival, owner) = (Festival::on_sale(1_200), User::owner());
+    festival.order(0, FIELD, &[None]).unwrap();
+    let cell = festival.cell;
+    // Each key's first call stores its nonce.
+    (400..1_200).for_each(|who| _ = festival.net.call(&buyer(who), refund::call(cell, &who, &0, &0)));
+    exceed_quota_by(&mut festival, 0);
+
+    for who in 0..400 {
+        let holder = User::named(&format!("new device {who}")).key();
+        festival.net.call(&owner, restore::call(cell, &who, &holder)).unwrap();
+        for other in [400 + who, 800 + who] {
+            let passkey = Passkey { id: vec![1; 200], key: [4; 65] };
+            _ = festival.net.call(&buyer(other), add_passkey::call(cell, &passkey, &None));
+        }
+    }
+}
+
+/// Bug 2270. Each rejection leaves a row.
+#[test]
+fn a_cancellation_over_the_quota_outlasts_a_rejection_of_every_refund() {
+    let (mut festival, gate, owner) = (Festival::on_sale(200), User::named("north"), User::owner());
+    let cell = festival.cell;
+    festival.terms.tickets_per_buyer = 20;
+    festival.sections[usize::from(FIELD)].layout = Layout::Standing { capacity: 4_000 };
+    festival.net.call(&owner, amend::call(cell, &festival.terms, &festival.sections)).unwrap();
+    festival.net.call(&owner, set_gate::call(cell, &gate.key(), &Some("north".into()))).unwrap();
+    (0..200).for_each(|who| festival.order(who, FIELD, &[None; 20]).unwrap());
+    let paid = festival.answer_charges(200);
+    for (who, ticket) in (0..200).flat_map(|who| (0..20).map(move |ticket| (who, ticket))) {
+        festival.net.call(&gate, admit::call(cell, &code(who, ticket))).unwrap();
+    }
+    exceed_quota_by(&mut festival, 400_000);
+
+    for status in [402, 200] {
+        festival.net.call(&owner, cancel::call(cell)).unwrap();
+        let answered = (0..3).map(|_| (festival.net.advance(HOUR), festival.answer_refunds(status)).1);
+        assert_eq!(answered.sum::<u64>(), paid);
+    }
 }
