@@ -5,7 +5,15 @@ import { html, nothing, svg, type TemplateResult } from "lit-html";
 import type { Member } from "./directory.ts";
 import type { Gateway } from "./gateway.ts";
 import type { Inspection } from "./inspect.ts";
-import { metric, SAMPLES_KEPT, type Node, type Round, type Sample, type Subnet } from "./subnet.ts";
+import {
+  metric,
+  SAMPLES_KEPT,
+  type Health,
+  type Node,
+  type Round,
+  type Sample,
+  type Subnet,
+} from "./subnet.ts";
 
 const ROUNDS_SHOWN = 12;
 const NO_WITNESS = "No node has answered.";
@@ -23,18 +31,24 @@ function count(value: number | undefined): string {
 }
 
 export function page({ networkId, subnets, gateways, chosen, cell }: Known): TemplateResult {
+  // With nothing to compare, silence may as well be this browser's.
+  const isCutOff =
+    subnets.every(({ nodes }) => nodes.every(({ status }) => status === null)) &&
+    gateways.every(({ health }) => health === "down");
+  const healthIn = (subnet: Subnet) => (node: Node) => (isCutOff ? "unknown" : subnet.health(node));
   return html`
     <header>
       <h1>Tessellate <span>console</span></h1>
       <small>network <code>${networkId}</code></small>
     </header>
-    <nav aria-label="Subnets">${subnets.map((subnet) => card(subnet, subnet === chosen))}</nav>
+    ${isCutOff ? html`<p class="stale" role="alert">This browser can reach nothing. Either it is offline, or the whole network is down.</p>` : nothing}
+    <nav aria-label="Subnets">${subnets.map((subnet) => card(subnet, subnet === chosen, isCutOff))}</nav>
     <main>
       <div class="figures">
         ${figure(chosen, "calls", "calls a second")} ${figure(chosen, "waitMs", "ms mean wait to run")}
         ${figure(chosen, "reads", "reads a second")} ${figure(chosen, "blocks", "blocks a second")}
       </div>
-      ${nodes(chosen)} ${rounds(chosen)}
+      ${nodes(chosen, healthIn(chosen))} ${rounds(chosen)}
       <div class="stack">${busiest(chosen)} ${streams(chosen, subnets)} ${gatewayList(gateways)}</div>
       ${members(chosen)} ${inspector(cell)}
     </main>
@@ -45,10 +59,10 @@ export function page({ networkId, subnets, gateways, chosen, cell }: Known): Tem
   `;
 }
 
-function card(subnet: Subnet, isChosen: boolean): TemplateResult {
-  const healths = subnet.nodes.map((node) => subnet.health(node));
+function card(subnet: Subnet, isChosen: boolean, isCutOff: boolean): TemplateResult {
+  const healths = subnet.nodes.map((node) => (isCutOff ? "unknown" : subnet.health(node)));
   const serving = healths.filter((health) => health === "serving").length;
-  const verdict = subnet.progress;
+  const verdict = isCutOff ? "unknown" : subnet.progress;
   const mood = {
     unknown: "unknown",
     stalled: "down",
@@ -82,11 +96,11 @@ function figure({ samples }: Subnet, name: keyof Sample, label: string): Templat
   </section>`;
 }
 
-function nodes(subnet: Subnet): TemplateResult {
+function nodes(subnet: Subnet, health: (node: Node) => Health): TemplateResult {
   const row = (node: Node) =>
     html`<tr id="node-${node.index}">
       <th scope="row" title=${urlOf(node.member)}>${node.index}</th>
-      <td class="health" data-health=${subnet.health(node)}>${subnet.health(node)}</td>
+      <td class="health" data-health=${health(node)}>${health(node)}</td>
       <td>${count(node.status?.notarized)}</td>
       <td>${count(node.status?.finalized)}</td>
       <td>${count(node.status?.certificate?.header.height)}</td>

@@ -744,3 +744,26 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4201 | [a restore of one subnet gave calls on another a second verdict](bug-4201-two-verdicts-on-a-sound-subnet.md) |
 | 4202 | [an answer from the lost time made a deleted cell drop the answer to a new call](bug-4202-a-lost-answer-ended-a-new-wait.md) |
 | 4360 | [a scrub read no segment's directory](bug-4360-a-scrub-read-no-directory.md) |
+| 4005 | [after a restore, `forget` erased another buyer too](bug-4005-forget-erased-another-buyer.md) |
+| 4015 | [an older bridge posted an entry under another key](bug-4015-an-older-bridge-charged-twice.md) |
+| 4016 | [a refund that the ledger had was paid again](bug-4016-a-refund-in-the-ledger-was-paid-again.md) |
+| 4059 | [a refund that was paid stayed open until `serve` was restarted](bug-4059-a-paid-refund-stayed-open.md) |
+| 4017 | [a page that woke in an outage showed an old state as current](bug-4017-a-woken-page-showed-an-old-state.md) |
+| 4018 | [a page said "Placing your order…", and dropped it](bug-4018-an-order-was-dropped-in-an-outage.md) |
+| 4023 | [after a restore, a paid order could be placed again only by paying again](bug-4023-a-lost-order-could-only-be-paid-again.md) |
+| 4024 | [the bridge gave one request another's answer](bug-4024-a-request-got-anothers-answer.md) |
+| 4025 | [going back replaced a buyer's card by an abandoned one](bug-4025-going-back-gave-an-abandoned-card.md) |
+| 4056 | [after a restore, gates, pages and extra servers stayed dead](bug-4056-a-restore-shut-gates-and-pages.md) |
+| 4057 | [in a rush, an outbox never posted its highest ids](bug-4057-an-outbox-starved-its-highest-ids.md) |
+| 4058 | [a second `cancel` ran out of gas](bug-4058-a-second-cancel-ran-out-of-gas.md) |
+| 4060 | [an extra server kept a dead bridge's address](bug-4060-a-server-kept-a-dead-bridge.md) |
+| 4062 | [`cancel` kept the card of every buyer without an order](bug-4062-cancel-kept-cards.md) |
+| 4070 | [with a full quota, refunds, `restore` and `add-gate` stopped](bug-4070-a-full-quota-stopped-refunds.md) |
+| 4071 | [`serve` did not start on some backups of its folder](bug-4071-a-backup-of-a-sale-did-not-serve.md) |
+| 4072 | [in a crowd, a page never learned of an account that it was given](bug-4072-a-resting-page-missed-its-account.md) |
+| 4073 | [a page ignored a date in `Retry-After`](bug-4073-a-date-in-retry-after.md) |
+| 4088 | [calls to one paused cell filled a bridge](bug-4088-a-paused-cell-filled-a-bridge.md) |
+| 4320 | [an older `tess sealing destroy` missed a person's key](bug-4320-an-older-tess-missed-a-sealing-key.md) |
+| 4026 | [pages misjudged a buyer's own seat, and showed an old ticket](bug-4026-pages-misjudged-a-buyers-own-seat.md) |
+| 4087 | [an erased buyer's page showed the card, and an offline console blamed the network](bug-4087-an-erased-card-was-still-shown.md) |
+| 4074 | [the pages' smaller faults](bug-4074-the-pages-smaller-faults.md) |

@@ -37,7 +37,7 @@ async function open(): Promise<void> {
     secretKey,
     isNewKey,
     isKeyShared: () => recovery.isShared,
-    notes: new OrderNotes(localStorage, `gatehouse.order.${network.id}.${user}.`),
+    notes: new OrderNotes(localStorage, `gatehouse.order.${network.id}.${user}.`, navigator.locks),
     store,
     trustedTimeMs: time_ms,
     roundTripMs,

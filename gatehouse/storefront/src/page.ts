@@ -57,8 +57,13 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
 }
 
 /** The section and the wallet may be on two subnets, and a purchase needs both. */
-function outage({ chart, account, hasUnsentOrder }: Shop): TemplateResult | typeof nothing {
-  if (!chart.isStalled && !account.isStalled) return nothing;
+function outage({ chart, account, hasUnsentOrder, hasSlowOrder }: Shop): TemplateResult | typeof nothing {
+  if (!chart.isStalled && !account.isStalled)
+    return hasSlowOrder
+      ? html`<p class="notice" role="alert" id="outage">
+          A part of the shop that your order needs is not answering. The order waits for it.
+        </p>`
+      : nothing;
   return html`<p class="notice" role="alert" id="outage">
     ${chart.isStalled ? "This section cannot be reached, so its seats may have changed." : "Your wallet cannot be reached."}
     An order will wait for it. A hold still runs out, so someone else may get your seat first, and then you do
@@ -115,8 +120,15 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
       <a href="#${hold.section}">${venue.seatNames(hold.seat)} in ${venue.sectionName(hold.section)}</a> is
       held for ${minutes(hold.leftS)}.
     </p>`;
+  const lapsed = shop
+    .lapsedHolds()
+    .map((it) => `${venue.seatNames(it.seat)} in ${venue.sectionName(it.section)}`);
   const claim = receipts[0]?.claim;
-  const hasLapsed = claim && "untilUs" in claim && claim.untilUs <= shop.chart.nowUs;
+  const isOver = claim && "untilUs" in claim && claim.untilUs <= shop.chart.nowUs;
+  const latest = [
+    receipts[0] && !isOver ? shop.textOf(receipts[0]) : "",
+    lapsed.length ? `Your hold has lapsed: ${lapsed.join(", ")}.` : "",
+  ];
   const offersCode =
     !seats.length && shop.tickets().length > 0 && !recovery.isSaved && !recovery.code && !shop.isSignedOut;
   return html`<section id="basket">
@@ -125,11 +137,11 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
     <p
       id="latest"
       tabindex="-1"
-      class=${hasLapsed ? "notice" : "latest"}
+      class=${lapsed.length ? "notice" : "latest"}
       role="status"
       data-state=${receipts[0]?.state ?? ""}
     >
-      ${hasLapsed ? "Your hold has lapsed." : receipts[0]?.text}
+      ${latest.join(" ").trim()}
     </p>
     <p class="hint" id="arrivals" role="status">${arrivals(shop)}</p>
     ${shop.holdsElsewhere().map(elsewhere)} ${offersCode ? recoveryOffer(recovery) : nothing}
@@ -184,9 +196,10 @@ function tickets(shop: Shop): TemplateResult {
   </section>`;
 }
 
-function activity({ receipts, lies, hasUnreadableOrder }: Shop): TemplateResult {
-  const line = ({ state, text, stamp }: Receipt) =>
-    html`<li data-state=${state}><span>${text}</span>${stamp && verified(stamp)}</li>`;
+function activity(shop: Shop): TemplateResult {
+  const { receipts, lies, hasUnreadableOrder } = shop;
+  const line = (it: Receipt) =>
+    html`<li data-state=${it.state}><span>${shop.textOf(it)}</span>${it.stamp && verified(it.stamp)}</li>`;
   const warning =
     lies &&
     html`<p class="notice" id="lies">

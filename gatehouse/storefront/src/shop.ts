@@ -17,7 +17,7 @@ import { Section } from "./cells/section.ts";
 import { Wallet } from "./cells/wallet.ts";
 import { readChart, type Claim } from "./chart.ts";
 import { Live } from "./live.ts";
-import type { OrderNotes } from "./order-notes.ts";
+import type { Hold, OrderNotes } from "./order-notes.ts";
 import {
   sectionStepHeight,
   sendOrder,
@@ -37,6 +37,10 @@ const ACCOUNT_EVERY_MS = 800;
 const RESEND_AFTER_MS = 5000;
 /** How long a call that has started is still listened for, once the wallet shows nothing under way. It may wait in an inbox. */
 const LISTEN_ON_MS = 120_000;
+/** An order that waits for longer has met an outage. */
+const ORDER_MS_MAX = 8000;
+/** How long the page tells of a hold that has lapsed. */
+const LAPSE_TOLD_US = 60_000_000;
 const RECEIPTS_KEPT = 30;
 /** A buyer who is waiting is told so, and the wait outlasts any outage. */
 const FOR_EVER = { signal: new AbortController().signal };
@@ -74,6 +78,10 @@ export interface Receipt {
   isUndone?: boolean;
   /** Until its call is signed and stored, only this page has the order. Signing may wait for the cell's subnet. */
   isUnsent?: boolean;
+  /** Whether it was refused because its seats were not free. */
+  isTaken?: boolean;
+  /** On the page's monotonic clock. */
+  beganMs: number;
 }
 
 export class Shop {
@@ -95,9 +103,11 @@ export class Shop {
   readonly #notes?: OrderNotes;
   /** The ids of the calls that have had a receipt on this page. */
   readonly #followed = new Set<string>();
-  /** The tickets that the account had when this page first read it, and the seats that it has asked to buy or give. */
+  /** The tickets that this browser knew when the page opened, as long as the account has them, and the seats that it is buying or giving. */
   readonly #expected = new Set<string>();
   #hasReadAccount = false;
+  /** Those that this browser has made, and neither bought nor released. */
+  #holds: Hold[];
 
   constructor(
     network: NetworkFile,
@@ -109,6 +119,7 @@ export class Shop {
     this.#isKeyShared = isKeyShared;
     this.#notes = notes;
     this.earlierReceipts = notes?.answers() ?? [];
+    this.#holds = notes?.known("holds") ?? [];
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
@@ -117,17 +128,25 @@ export class Shop {
     this.#client.see(venue.walletOf(user).subnet, heldFrom);
     this.wallet = new Cell(this.#client, venue.walletOf(user), Wallet, venue.options.wallet);
     this.account = new Live(this.wallet, this.wallet.entry("accounts", user), ACCOUNT_EVERY_MS, () => {
-      if (!this.#hasReadAccount) this.#expect(this.account.value?.tickets ?? []);
-      this.#hasReadAccount = true;
+      this.#reviewTickets();
       changed();
     });
     this.#takeUpStoredCalls();
-    const resumed = this.receipts.map((it) => it.text);
-    for (const order of notes?.take() ?? []) {
-      const at = resumed.indexOf(whileWaiting(venue, order));
-      if (at >= 0) resumed.splice(at, 1);
-      else this.receipts.push({ order, state: "unknown", text: whenLeft(venue, order), chartHeight: 0 });
-    }
+    notes?.takeLeft((order, hasPageGone) => this.#takeUpUnsigned(order, hasPageGone));
+  }
+
+  #takeUpUnsigned(order: Order, hasPageGone: boolean): void {
+    this.#takeUpStoredCalls();
+    // Its page may have ended between storing the call and removing the note.
+    if (this.receipts.some((it) => !it.isUnsent && it.text === whileWaiting(this.venue, order))) return;
+    if (hasPageGone) return this.place(order);
+    this.receipts.push({
+      order,
+      state: "unknown",
+      text: whenLeft(this.venue, order),
+      chartHeight: 0,
+      beganMs: 0,
+    });
   }
 
   /** Whether a passkey has given the account to another key. */
@@ -171,21 +190,62 @@ export class Shop {
     return holds.sort((a, b) => a.seat - b.seat);
   }
 
-  /** Those that this page has made in other sections, whose charts it does not watch. A second hold of a seat keeps the first's expiry. */
+  /** Those that this browser has made in other sections, whose charts it does not watch. */
   holdsElsewhere(): { section: number; seat: number; leftS: number }[] {
-    const holds = new Map<string, ReturnType<Shop["holdsElsewhere"]>[number]>();
-    for (const { order, state, claim, stamp } of this.receipts.toReversed()) {
-      if (order.op === "topup" || order.section === this.section || state === "refused") continue;
-      const { section } = order;
-      const nowUs = 1000 * (this.#client.timeMs(stamp?.subnet ?? 0) ?? 0);
-      const leftS = claim && "untilUs" in claim ? (claim.untilUs - nowUs) / 1e6 : 0;
-      for (const seat of order.seats) {
-        const name = `${section}.${seat}`;
-        if (order.op !== "hold") holds.delete(name);
-        else if (leftS > 0 && !holds.has(name)) holds.set(name, { section, seat, leftS });
-      }
-    }
-    return [...holds.values()];
+    return this.#openHolds
+      .map((it) => ({ ...it, leftS: this.#usUntil(it) / 1e6 }))
+      .filter(({ section, leftS }) => section !== this.section && leftS > 0);
+  }
+
+  /** Those that have run out lately, but not if another tab has bought the seat or held it again. */
+  lapsedHolds(): Hold[] {
+    const isHeld = ({ section, seat }: Hold) => section === this.section && this.seatState(seat) === "held";
+    return this.#openHolds.filter(
+      (it) => -LAPSE_TOLD_US < this.#usUntil(it) && this.#usUntil(it) <= 0 && !isHeld(it),
+    );
+  }
+
+  get #openHolds(): Hold[] {
+    return this.#holds.filter(
+      ({ section, seat }) => !this.isWaitingOn(section, seat) && !this.#owns(section, seat),
+    );
+  }
+
+  #usUntil({ section, untilUs }: Hold): number {
+    return untilUs - 1000 * (this.#client.timeMs(this.venue.section(section).subnet) ?? 0);
+  }
+
+  /** For an order that has replied. A second hold of a seat keeps the first's expiry. */
+  #noteHolds({ order, claim }: Receipt): void {
+    if (order.op === "topup") return;
+    const { section, seats } = order;
+    const isOrdered = (it: Hold) => it.section === section && seats.includes(it.seat);
+    const kept = (this.#notes?.known("holds") ?? this.#holds).filter((it) =>
+      isOrdered(it) ? order.op === "hold" && this.#usUntil(it) > 0 : this.#usUntil(it) > -LAPSE_TOLD_US,
+    );
+    const added = seats.filter((seat) => !kept.some((it) => it.section === section && it.seat === seat));
+    if (claim && "untilUs" in claim)
+      kept.push(...added.map((seat) => ({ section, seat, untilUs: claim.untilUs })));
+    this.#notes?.setKnown("holds", (this.#holds = kept));
+  }
+
+  #owns(section: number, seat: number): boolean {
+    const isCharted = section === this.section && this.seatState(seat) === "mine";
+    return isCharted || this.tickets().some((it) => it.section === section && it.seat === seat);
+  }
+
+  /** The one who got a seat first may be this buyer, in another tab or browser. */
+  textOf({ order, text, isTaken }: Receipt): string {
+    if (!isTaken || order.op === "topup" || !order.seats.every((seat) => this.#owns(order.section, seat)))
+      return text;
+    return `You have ${this.venue.seatNames(...order.seats)} already, so this order cost you nothing.`;
+  }
+
+  /** Whether an order waits for some part of the shop that cannot be reached, such as the wallet of a gift's recipient. */
+  get hasSlowOrder(): boolean {
+    return this.receipts.some(
+      (it) => it.state === "waiting" && performance.now() - it.beganMs > ORDER_MS_MAX,
+    );
   }
 
   /**
@@ -207,9 +267,22 @@ export class Shop {
     return tickets.toSorted((a, b) => a.section - b.section || a.seat - b.seat);
   }
 
-  /** The tickets that have come since this page opened, and not by its own orders: gifts, or another tab's purchases. */
+  /** The tickets that have come since this browser's last visit, and not by its own orders: gifts, or another tab's purchases. */
   arrivals(): Account["tickets"] {
     return this.tickets().filter(({ section, seat }) => !this.#expected.has(`${section}.${seat}`));
+  }
+
+  #reviewTickets(): void {
+    const names = (this.account.value?.tickets ?? []).map(({ section, seat }) => `${section}.${seat}`);
+    if (!this.#hasReadAccount)
+      for (const name of this.#notes?.known("tickets") ?? names) this.#expected.add(name);
+    this.#hasReadAccount = true;
+    // A ticket that has gone is new if it comes back.
+    const isAhead = ({ state, stamp }: Receipt) =>
+      state === "waiting" || (stamp?.height ?? 0) > (this.account.stamp?.height ?? 0);
+    if (!this.receipts.some((it) => (it.order.op === "buy" || it.order.op === "give") && isAhead(it)))
+      for (const name of this.#expected) if (!names.includes(name)) this.#expected.delete(name);
+    if (this.#notes?.known("tickets")?.join() !== names.join()) this.#notes?.setKnown("tickets", names);
   }
 
   #expect(tickets: Account["tickets"]): void {
@@ -225,7 +298,7 @@ export class Shop {
     return Math.max(0, (value?.buying ?? 0) - ended.length);
   }
 
-  /** Whether closing the page would drop an order. */
+  /** Whether closing the page would leave an order unsent, until the shop is next opened. */
   get hasUnsentOrder(): boolean {
     return this.receipts.some(({ state, isUnsent }) => isUnsent && state === "waiting");
   }
@@ -235,7 +308,7 @@ export class Shop {
     if (this.#isKeyShared?.()) this.#client.rereadNonces();
     const removeNote = this.#notes?.add(order);
     const send = (options: CallOptions) => sendOrder(this.#client, this.venue, this.user, order, options);
-    void this.#follow(order, send, { isUnsent: true }).then(removeNote);
+    void this.#follow(order, send, { isUnsent: true, onSigned: removeNote }).then(removeNote);
   }
 
   /** Resolves when no passkey is on its way to the wallet, so that a read shows them all. */
@@ -285,7 +358,7 @@ export class Shop {
   async #follow(
     order: Order,
     send: (options: CallOptions) => Promise<Answer>,
-    { isUnsent = false } = {},
+    { isUnsent, onSigned }: { isUnsent?: boolean; onSigned?: () => void } = {},
   ): Promise<void> {
     const receipt: Receipt = {
       order,
@@ -293,6 +366,7 @@ export class Shop {
       text: whileWaiting(this.venue, order),
       chartHeight: Infinity,
       isUnsent,
+      beganMs: performance.now(),
     };
     if (order.op === "buy" || order.op === "give")
       this.#expect(order.seats.map((seat) => ({ section: order.section, seat })));
@@ -310,6 +384,7 @@ export class Shop {
     const onStored = ({ id }: Call): void => {
       this.#followed.add(toHex(id));
       receipt.isUnsent = false;
+      onSigned?.();
     };
     for (;;) {
       try {
@@ -339,9 +414,12 @@ export class Shop {
     receipt.stamp = answer.stamp;
     if (order.op !== "hold" && order.op !== "release") this.#notes?.addAnswer(receipt.text);
     receipt.isUndone = answer.kind === "refused" && answer.refusal === "Undone";
+    receipt.isTaken =
+      answer.kind === "refused" && (answer.refusal === "Taken" || typeof answer.refusal === "object");
     receipt.chartHeight =
       order.op === "hold" || order.op === "release" ? answer.stamp.height : sectionStepHeight(answer);
     if (answer.kind === "replied") receipt.claim = this.#claimAfter(order, answer.stamp);
+    if (answer.kind === "replied") this.#noteHolds(receipt);
     // The section may be on another subnet, and no later look at it may be from before this sale.
     if (order.op !== "topup") this.#client.see(this.venue.section(order.section).subnet, receipt.chartHeight);
   }

@@ -47,3 +47,14 @@ test("nodes without a quorum give their height, and are shown as behind", () => 
     /0 of 4 serving, 3 needed · height 7 .* 1 behind .* 2 down/,
   );
 });
+
+// Bug 4087.
+test("a console that can reach nothing says so, and calls nothing stalled or down", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => (nowMs += 10_000));
+
+  const text = textFor([null, null, null, null]);
+
+  assert.match(text, /This browser can reach nothing/);
+  assert.doesNotMatch(text, /stalled|\d down/);
+});

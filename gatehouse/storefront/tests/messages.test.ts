@@ -74,3 +74,50 @@ test("a purchase by keyboard keeps the focus, its receipt outlasts a reload, and
 test("the console opens without its last slash", async () => {
   assert.equal((await fetch(`${festival.url}console`)).url, `${festival.url}console/`);
 });
+
+// Bug 4026.
+test("a buyer is not told that their own seat is someone else's, or that its hold has lapsed", async () => {
+  const { buyer } = await festival.buyerOn("own-seat", 0);
+  const tab = await festival.tabBeside(buyer, 0);
+  await buyer.choose("6A");
+  await tab.sees("6A", "held");
+  const gate = signal();
+  const { caught } = tab.stopCallsUntil(gate.promise);
+  await tab.buy("6A");
+  await caught;
+
+  await buyer.buy("6A");
+  await buyer.owns("6A", "£950");
+  gate.give();
+
+  await buyer.page.locator("#activity li", { hasText: "You have 6A already" }).waitFor();
+  await tab.choose("6B");
+  await buyer.buy("6B");
+  await tab.owns("6B", "£900");
+  await tab.page.evaluate(`{
+    const [date, now] = [Date.now, performance.now.bind(performance)];
+    [Date.now, performance.now] = [() => date() + ${festival.venue.world.hold_ms}, () => now() + ${festival.venue.world.hold_ms}];
+  }`);
+  await tab.page.locator("#latest", { hasNotText: "Held" }).waitFor({ state: "attached" });
+  assert.doesNotMatch(await tab.page.innerText("#basket"), /lapsed/);
+});
+
+// Bug 4074.
+test("holds elsewhere, and a gift that came while the page was closed, are shown after a reload", async () => {
+  const [buyer, friend] = [await festival.buyer(0), await festival.buyer(1)];
+  await friend.page.getByText("None yet.").waitFor();
+  await friend.choose("7A");
+  await friend.sees("7A", "held");
+  const number = await friend.page.innerText("#buyer");
+  await friend.page.goto("about:blank");
+  await buyer.choose("7B");
+  await buyer.buy("7B");
+  await buyer.page.fill("#tickets input", number);
+  await buyer.page.press("#tickets input", "Enter");
+  await buyer.page.locator("#latest", { hasText: "Gave 7B" }).waitFor();
+
+  await friend.page.goto(`${festival.url}#2`);
+
+  await friend.page.locator(".elsewhere", { hasText: "7A" }).waitFor();
+  await friend.page.locator("#arrivals", { hasText: "New in your tickets: 7B" }).waitFor();
+});

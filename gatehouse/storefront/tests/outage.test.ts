@@ -115,3 +115,39 @@ test("on a small phone a buyer sees Buy and a hold in another section, and is as
   assert.match(buyer.questions.join(), new RegExp(`^Give 3A in .* to buyer ${user + 1}\\?`));
   assert.match(await buyer.receipt(), /^Bought 3A/);
 });
+
+// Bug 4018.
+test("a purchase that could not be signed outlasts a reload, and happens once", async () => {
+  const { buyer, home } = await visitor();
+  await buyer.page.reload();
+  await buyer.choose("4A");
+  await buyer.sees("4A", "held");
+  await festival.order("kill", [0], home);
+  await buyer.buy("4A");
+  await buyer.page.locator("#outage", { hasText: "has not been sent yet" }).waitFor();
+
+  for (const _ of [1, 2]) {
+    await buyer.page.reload();
+    await buyer.page.locator("#latest", { hasText: "Buying 4A" }).waitFor();
+  }
+  await festival.order("start", [0], home);
+
+  await buyer.owns("4A", "£950");
+  assert.equal(await buyer.page.locator("#activity li").count(), 1);
+});
+
+// Bug 4074.
+test("a gift that waits for its recipient's wallet is said to", async () => {
+  const { buyer, user, home } = await visitor();
+  await look(buyer, home);
+  await buyer.choose("5A");
+  await buyer.buy("5A");
+  await buyer.owns("5A", "£950");
+  await festival.order("kill", [0], 1 - home);
+
+  await buyer.page.fill("#tickets input", String(user + 1));
+  await buyer.page.click("#tickets button");
+
+  await buyer.page.locator("#outage", { hasText: "is not answering" }).waitFor();
+  await festival.order("start", [0], 1 - home);
+});
