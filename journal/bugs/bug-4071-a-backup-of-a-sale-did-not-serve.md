@@ -4,6 +4,6 @@
 
 **Cause.** The bridge rightly refuses a damaged store, and nothing said that Gatehouse can do without it.
 
-**Fix.** `serve` renames such a store, and starts the bridge again. The office's calls may all be repeated, and none has an idempotency key. Deleting the store at every start was rejected, since its lock keeps a second `serve` out.
+**Fix.** `serve` renames such a store, and starts the bridge again. Our first fix went by the error, and the test showed that some damage makes the database panic, so that counts too. The office's calls may all be repeated, and none has an idempotency key. Deleting the store at every start was rejected, since its lock keeps a second `serve` out.
 
 **Test.** "`serve` starts on a copy of its folder that has caught the bridge's store in a change".

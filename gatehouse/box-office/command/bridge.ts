@@ -3,11 +3,13 @@
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { getGlobalDispatcher } from "undici";
 import { explain } from "../shared/event.ts";
+import { networkOf } from "./deploy.ts";
 import { requestText } from "./http-client.ts";
 import type { Provider } from "./provider.ts";
 import { CELL_PREFIX, type Tess } from "./tess.ts";
@@ -15,12 +17,8 @@ import { CELL_PREFIX, type Tess } from "./tess.ts";
 const RESTART_AFTER_MS = 500;
 /** A provider takes about half a second over a payment, and a thousand turns can come in a second. */
 const POSTS_AT_ONCE = 512;
-/**
- * A backup that was made during a sale may have caught the bridge's store in the middle of a change. The event can do without it: each
- * of the office's calls may be repeated, and none has an idempotency key.
- */
-const DAMAGED_STORE =
-  /^the bridge stopped: (?:cannot open (.+\.redb): .*(?:corrupted|invalid data|fill whole buffer)|(.+\.redb) is damaged)/;
+/** What the bridge stops with if its store is damaged. Some damage makes the database panic, which is the exit code 101. */
+const DAMAGED_STORE = /\.redb(?: is damaged|: .*(?:corrupted|invalid data|fill whole buffer))|stopped: 101$/;
 const PASS_SECONDS = 10 * 365 * 86_400;
 
 /** Repeating the request at once would not help. */
@@ -57,9 +55,18 @@ export class Bridge {
       office.commandLine("bridge", `--pass=${pass}`),
       this.#config(provider, refundRelay),
     ];
-    await new Promise<void>((onReady, onFailure) =>
-      this.#supervise(command, settings, onReady).catch(onFailure),
-    );
+    const supervise = (): Promise<void> =>
+      new Promise((onReady, onFailure) => this.#supervise(command, settings, onReady).catch(onFailure));
+    // A backup that was made during a sale may have caught the store in the middle of a change. The event can do without it: each of
+    // the office's calls may be repeated, and none has an idempotency key.
+    await supervise().catch(async (error: Error) => {
+      const { dir } = this.tess.options;
+      const store = join(dir, "client", networkOf(this.tess).id, `bridge-${await office.publicKey()}.redb`);
+      if (!DAMAGED_STORE.test(error.message) || !existsSync(store)) throw error;
+      console.error(`${error.message}. Its store is set aside, since the event needs nothing from it.`);
+      renameSync(store, `${store}.damaged`);
+      await supervise();
+    });
   }
 
   async call<T>(method: string, args: object): Promise<{ value: T; height: number }> {
@@ -121,11 +128,7 @@ export class Bridge {
           onReady();
         });
       } catch (error) {
-        const store = DAMAGED_STORE.exec((error as Error).message)
-          ?.slice(1)
-          .find(Boolean);
-        if (store) renameSync(store, `${store}.damaged`);
-        else if (!hasServed) throw error;
+        if (!hasServed) throw error;
         console.error((error as Error).message);
       }
     }

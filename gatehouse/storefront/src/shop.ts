@@ -106,8 +106,8 @@ export class Shop {
   /** The tickets that this browser knew when the page opened, as long as the account has them, and the seats that it is buying or giving. */
   readonly #expected = new Set<string>();
   #hasReadAccount = false;
-  /** Those that this browser has made, and neither bought nor released. */
-  #holds: Hold[];
+  /** Those that this browser has made, and neither bought nor released. The notes have those of all its tabs. */
+  #holds: Hold[] = [];
 
   constructor(
     network: NetworkFile,
@@ -119,7 +119,6 @@ export class Shop {
     this.#isKeyShared = isKeyShared;
     this.#notes = notes;
     this.earlierReceipts = notes?.answers() ?? [];
-    this.#holds = notes?.known("holds") ?? [];
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
     };
@@ -199,14 +198,11 @@ export class Shop {
 
   /** Those that have run out lately, but not if another tab has bought the seat or held it again. */
   lapsedHolds(): Hold[] {
-    const isHeld = ({ section, seat }: Hold) => section === this.section && this.seatState(seat) === "held";
-    return this.#openHolds.filter(
-      (it) => -LAPSE_TOLD_US < this.#usUntil(it) && this.#usUntil(it) <= 0 && !isHeld(it),
-    );
+    return this.#openHolds.filter((it) => -LAPSE_TOLD_US < this.#usUntil(it) && this.#usUntil(it) <= 0);
   }
 
   get #openHolds(): Hold[] {
-    return this.#holds.filter(
+    return (this.#notes?.known("holds") ?? this.#holds).filter(
       ({ section, seat }) => !this.isWaitingOn(section, seat) && !this.#owns(section, seat),
     );
   }

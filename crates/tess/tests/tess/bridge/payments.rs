@@ -144,6 +144,7 @@ async fn an_older_bridge_cannot_read_the_lineage_of_a_tenant_whose_cells_have_a_
             .remove(0)
             .1
     };
+    drop(shop.bridge());
     let (origin, first) = (shop.site.cluster.network().id, row_of(&shop).await);
 
     let moved = row_of(&shop.moved().await).await;
@@ -221,7 +222,7 @@ async fn the_highest_ids_are_posted_while_lower_ones_keep_coming() {
     let _bridge = shop.bridge();
     shop.site.json("call shop push_many 0 1");
     let mut unanswered = vec![hook.next()];
-    for from in [1, 501, 1_001, 1_501, 1 << 40] {
+    for from in [1u64, 501, 1_001, 1_501, 1 << 40] {
         shop.site.json(&format!("call shop push_many {from} {}", if from < 1 << 40 { 499 } else { 1 }));
     }
 
