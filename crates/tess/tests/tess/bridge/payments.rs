@@ -14,6 +14,7 @@ impl Shop {
         self.site.restore(&[0], backup);
         self.site.suffer(&[0], Fault::Start);
         self.site.forget_heights();
+        self.site.expect("realign 0", 0, "");
     }
 
     fn bridge_with(&self, flags: &str) -> Running {
