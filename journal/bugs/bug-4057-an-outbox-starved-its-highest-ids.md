@@ -4,13 +4,13 @@
 
 **Cause.** Each scan began at the lowest id, and new entries with low ids took all the room that had come free.
 
-**Fix.** Half of the room for first posts goes to the lowest ids, and half only to those from where the last scan ran out of it. A first post without room no longer holds up repeats.
+**Fix.** Each scan reads the whole outbox. Half of the room for first posts goes to any entry, and half only to those that had been found when the present turn began. The next turn begins once all those have been tried. A first post without room no longer holds up repeats.
 
 | Other option | Why not |
 |---|---|
-| Only go on from where the last scan stopped | Gatehouse's ids rise with time, so in a rush the scan would never wrap round to a late one |
-| Post in the order in which entries were first seen | Each scan would have to read the whole backlog before anything more was posted |
+| Go on from where the last scan stopped, with all the room or half | We built the second. Its test failed: ids that rise with time, as Gatehouse's do, keep arriving just ahead of that place, so it never reaches a higher one |
+| Give all the room by turns | Nothing would be posted while a scan passes a long stretch of newer entries |
 
 **Test.** `the_highest_ids_are_posted_while_lower_ones_keep_coming`.
 
-**Cost.** In a long backlog a scan reads as far as the turn has got.
+**Cost.** A backlog is read over and over, at 10,000 entries a second, and the bridge remembers each entry's key, as it did for entries that fail.

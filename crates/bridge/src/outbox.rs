@@ -51,7 +51,7 @@ pub(super) struct Outbox {
     calls: Rc<Calls>,
     webhook: Webhook,
     room_for_firsts: Arc<Semaphore>,
-    /// The other half of the room for first attempts, which goes round all ids.
+    /// The other half of the room for first attempts, which goes to the entries that have waited longest.
     room_in_turn: Arc<Semaphore>,
     room_for_repeats: Arc<Semaphore>,
     quiet_until: Cell<Instant>,
@@ -68,6 +68,7 @@ struct Delivery {
     attempt: Option<JoinHandle<()>>,
     /// Whether it may have been posted, by this run or an earlier one.
     is_repeat: bool,
+    found_in: u64,
     /// The number of the last scan that showed it.
     seen_in: u64,
 }
@@ -81,8 +82,8 @@ struct Deliveries {
     scans: u64,
     /// When a scan first left a due repeat without room. Those that fall due later wait, so that the oldest cannot take every turn.
     crowded_since: Option<Instant>,
-    /// Where the last scan ran out of [`Outbox::room_in_turn`]. Lower keys get none of that, so new ones cannot take every turn.
-    turn_of: Bytes,
+    /// Only what this scan or an earlier one has found gets [`Outbox::room_in_turn`]. It moves on once all of that has been tried.
+    turn_of: u64,
 }
 
 impl Outbox {
@@ -146,7 +147,7 @@ impl Outbox {
     /// Begins an attempt at each entry that is due, lowest id first, and forgets those that have gone.
     async fn scan(self: &Rc<Self>, cell: CellId, deliveries: &mut Deliveries) -> Result<()> {
         let Deliveries { payer: served, by_key, scans, crowded_since, turn_of } = deliveries;
-        let mut next_turn_of = None;
+        let mut has_turns_left = false;
         let (due_by, mut is_crowded) = (crowded_since.unwrap_or_else(Instant::now), false);
         let module = self.cells.describe(&cell.to_string()).await.map_err(cause)?.module;
         if let Err(error) = self.config.require_keys_of_version_13()
@@ -156,7 +157,7 @@ impl Outbox {
         }
         let (prefix, origin) = (self.check(&module)?.0.prefix(), self.origin_of(cell).await?);
         let (mut unread, mut read_since_pause) = (with_row(cell, &[Keys::Prefix(&prefix)]), 0);
-        'pages: while unread.len() > 1 {
+        while unread.len() > 1 {
             if read_since_pause >= ATTEMPTS_MAX {
                 read_since_pause = 0;
                 sleep(SCAN_INTERVAL).await;
@@ -189,23 +190,19 @@ impl Outbox {
             for (key, value) in page.entries {
                 // A slice of the page would keep all of it in memory.
                 let key = Bytes::copy_from_slice(&key);
-                let is_past_all = by_key.last_key_value().is_none_or(|(last, _)| *last < key);
-                let has_room_in_turn = next_turn_of.is_none() && self.room_in_turn.available_permits() > 0;
-                if is_past_all && !has_room_in_turn && self.room_for_firsts.available_permits() == 0 {
-                    next_turn_of.get_or_insert(key.max(turn_of.clone()));
-                    break 'pages;
-                }
                 let new = || Delivery {
                     progress: Rc::default(),
                     attempt: None,
                     is_repeat: *scans == 0,
+                    found_in: *scans,
                     seen_in: 0,
                 };
                 let delivery = by_key.entry(key.clone()).or_insert_with(new);
                 delivery.seen_in = *scans;
+                let has_turn = !delivery.is_repeat && delivery.found_in <= *turn_of;
                 let room = match delivery.is_repeat {
                     true => &self.room_for_repeats,
-                    false if has_room_in_turn && key >= *turn_of => &self.room_in_turn,
+                    false if has_turn && self.room_in_turn.available_permits() > 0 => &self.room_in_turn,
                     false => &self.room_for_firsts,
                 };
                 let is_idle = delivery.attempt.as_ref().is_none_or(JoinHandle::is_finished);
@@ -214,9 +211,7 @@ impl Outbox {
                 if is_due {
                     let Ok(room) = room.clone().try_acquire_owned() else {
                         is_crowded |= delivery.is_repeat;
-                        if !delivery.is_repeat && key >= *turn_of {
-                            next_turn_of.get_or_insert(key);
-                        }
+                        has_turns_left |= has_turn;
                         continue;
                     };
                     let entry = Entry { payer, key, value: value.to_vec(), module: module.clone(), read_at };
@@ -231,7 +226,9 @@ impl Outbox {
         }
         by_key.retain(|_, delivery| delivery.seen_in == *scans);
         *scans += 1;
-        *turn_of = next_turn_of.unwrap_or_default();
+        if !has_turns_left {
+            *turn_of = *scans;
+        }
         *crowded_since = is_crowded.then_some(due_by);
         Ok(())
     }
