@@ -677,7 +677,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3035 | [a copied code saw another ticket's "Admit"](bug-3035-a-copy-saw-another-tickets-admit.md) |
 | 3036 | [a card took another form's name](bug-3036-a-card-took-another-forms-name.md) |
 | 3037 | [the console said "height 0" of a subnet that was down](bug-3037-the-console-said-height-0.md) |
-| 3040, 3041 | [late heartbeats made a state look younger than it was (3041 is open)](bug-3040-late-heartbeats-made-states-younger.md) |
+| 3040, 3041 | [late heartbeats made a state look younger than it was](bug-3040-late-heartbeats-made-states-younger.md) |
 | 3050 | [`tess status` failed against version 15](bug-3050-status-failed-on-version-15.md) |
 | 3051 | [a gateway that started beside a slow subnet never served](bug-3051-a-gateway-never-learned-the-time.md) |
 | 3060 | [Pay charged a card that the buyer had just replaced](bug-3060-pay-charged-a-replaced-card.md) |
@@ -767,3 +767,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4026 | [pages misjudged a buyer's own seat, and showed an old ticket](bug-4026-pages-misjudged-a-buyers-own-seat.md) |
 | 4087 | [an erased buyer's page showed the card, and an offline console blamed the network](bug-4087-an-erased-card-was-still-shown.md) |
 | 4074 | [the pages' smaller faults](bug-4074-the-pages-smaller-faults.md) |
+| 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) (open) |
+| 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) (open) |

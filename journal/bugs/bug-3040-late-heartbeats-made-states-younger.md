@@ -13,7 +13,7 @@ We did not make such a heartbeat a mere bound, as one of over a second is, since
 
 **Cost.** A node with a wrong clock stops serving half a round trip sooner. A liar can make that 500 ms.
 
-## Bug 3041: the 500 ms are too few (open)
+## Bug 3041: the 500 ms are too few
 
 **Found by** an independent reader of that fix, with the clocks alone. It has not been seen on a node.
 
