@@ -41,3 +41,13 @@ This is still open, and `a_large_u64_in_a_post_is_exact_for_a_reader_of_doubles`
 **Closed.** The post is exact, and its bytes stay. The fault was in the readers that we ship: the auction house's webhook used `express.json()`, and the manual only warned. Both now use the client's `parsePost`,
 which quotes a whole number from 2^53 on before it parses, so it has the form of the bridge's other answers. `JSON.parse` can give a number's source only from Node 21 on, and we support 20. Gatehouse's amounts are far below 2^53.
 `posts.test.ts` replaces the test that was expected to fail.
+
+## Quotes in `tess`
+
+**Found by** a tester, who showed that the rule which `tess` had kept also misdirects writes: `tess call bank set '"bob"' 0` emptied bob's row.
+
+**Fix.** A word that is a JSON string keeps its quotes wherever the word itself fits the type: a string, an optional one, or the first member of a key. Hex, large numbers and variants may still be quoted.
+
+**Test.** `a_word_in_quotes_keeps_them_wherever_it_fits_as_text`.
+
+**Cost.** A script that put quotes round a string must drop them. An optional string cannot be the text `null` from a command line, since that is the only way to say none. A prefix that is a whole JSON array is still taken for one.

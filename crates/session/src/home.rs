@@ -59,6 +59,12 @@ impl Settings {
         key_in(&file)
     }
 
+    /// A user who has no key yet is nobody, and none is made.
+    pub(crate) fn key_to_query_as(&self) -> Result<SecretKey> {
+        let has_one = self.key.is_some() || self.key_file_named("user.key")?.try_exists()?;
+        if has_one { self.existing_key() } else { nobodys_key() }
+    }
+
     /// That of `--key`, or else the folder's file of this name.
     pub fn key_file_named(&self, name: &str) -> Result<PathBuf> {
         self.key.clone().map_or_else(|| self.private_file(name, "with --key"), Ok)
@@ -74,6 +80,13 @@ impl Settings {
         );
         Ok(file)
     }
+}
+
+/// It is random, since anyone could sign as a fixed key, and so choose what a cell shows to it.
+pub(crate) fn nobodys_key() -> Result<SecretKey> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed)?;
+    Ok(SecretKey::from_seed(seed))
 }
 
 /// Makes 64 random hex digits if the file is missing.
@@ -116,6 +129,17 @@ pub fn name_of(CallId(id): CallId) -> String {
 }
 
 /// A missing folder has none.
+/// `None` if no file has that name, which may be a user's word.
+fn read_if_there(file: &Path) -> Result<Option<Vec<u8>>> {
+    use ErrorKind::{InvalidFilename, IsADirectory, NotADirectory, NotFound};
+    match fs::read(file) {
+        Err(error) if matches!(error.kind(), NotFound | IsADirectory | NotADirectory | InvalidFilename) => {
+            Ok(None)
+        }
+        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", file.display())),
+    }
+}
+
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
@@ -245,34 +269,30 @@ impl Home {
         sync_name(&folder.join(name)).and_then(|()| sync_name(&folder))
     }
 
-    pub fn accepted_at(&self, name: &str) -> Option<Acceptance> {
-        decode(&fs::read(self.folder.join("accepted").join(name)).ok()?).ok()
+    pub fn accepted_at(&self, name: &str) -> Result<Option<Acceptance>> {
+        let file = self.folder.join("accepted").join(name);
+        let damaged =
+            || format!("{} is damaged. `tess resend --discard {name}` forgets its call", file.display());
+        read_if_there(&file)?.map(|note| decode(&note).with_context(damaged)).transpose()
     }
 
     /// The calls that were last reported as pending, in the order of their acceptance. A damaged one can never be sent, and is left out.
-    pub fn pending_calls(&self) -> io::Result<Vec<(SignedCall, Acceptance)>> {
-        let pending = |name: String| Some((self.kept_call(&name).ok()??, self.accepted_at(&name)?));
-        let mut calls =
-            Vec::from_iter(names_in(&self.folder.join("accepted"))?.into_iter().filter_map(pending));
+    pub fn pending_calls(&self) -> Result<Vec<(SignedCall, Acceptance)>> {
+        let mut calls = Vec::new();
+        for name in names_in(&self.folder.join("accepted"))? {
+            let kept = read_if_there(&self.folder.join("calls").join(&name))?;
+            if let Some(call) = kept.and_then(|bytes| SignedCall::parse(bytes.into()).ok()) {
+                calls.extend(self.accepted_at(&name)?.map(|acceptance| (call, acceptance)));
+            }
+        }
         calls.sort_by_key(|(_, acceptance)| acceptance.time);
         Ok(calls)
     }
 
     pub fn kept_call(&self, name: &str) -> Result<Option<SignedCall>> {
-        match fs::read(self.folder.join("calls").join(name)) {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::NotFound
-                        | ErrorKind::IsADirectory
-                        | ErrorKind::NotADirectory
-                        | ErrorKind::InvalidFilename
-                ) =>
-            {
-                Ok(None)
-            }
-            bytes => Ok(Some(SignedCall::parse(bytes.context("cannot read the kept call")?.into())?)),
-        }
+        let kept =
+            read_if_there(&self.folder.join("calls").join(name)).context("cannot read the kept call")?;
+        Ok(kept.map(|bytes| SignedCall::parse(bytes.into())).transpose()?)
     }
 
     /// The only cell that had this name when all subnets last answered.
@@ -355,5 +375,34 @@ impl Home {
         }
         _ = file.write_all(b"\n");
         Ok(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_protocol::{Call, NetworkId, Nonce};
+
+    use super::*;
+
+    /// Bug 4027. A link to itself cannot be read, even by root.
+    #[test]
+    fn a_pending_call_or_its_note_that_cannot_be_read_is_not_taken_for_absent() {
+        for folder in ["calls", "accepted"] {
+            let (dir, network) = (tempfile::tempdir().unwrap(), NetworkId(Default::default()));
+            let home = Home::at(dir.path(), network);
+            home.create().unwrap();
+            let call =
+                Call { network, cell: "0.1.1".parse().unwrap(), nonce: Nonce(0), method: "add", args: &[] };
+            let name = home.keep_call(&call.sign(&SecretKey::from_seed([1; 32])).unwrap()).unwrap();
+            let acceptance = Acceptance { height: Height(1), time: Default::default(), provenance: None };
+            home.note_accepted(&name, acceptance).unwrap();
+            assert_eq!(home.pending_calls().unwrap().len(), 1);
+
+            let file = home.folder.join(folder).join(&name);
+            fs::remove_file(&file).unwrap();
+            std::os::unix::fs::symlink(&file, &file).unwrap();
+
+            assert!(home.pending_calls().is_err());
+        }
     }
 }

@@ -54,7 +54,12 @@ impl Session {
 
     /// For a command that signs nothing. It needs no key, and works in a folder that it can only read.
     pub async fn open_to_look(settings: &Settings) -> Result<Self> {
-        Self::open_as(settings, |_| Ok(SecretKey::from_seed([0; 32]))).await
+        Self::open_as(settings, |_| crate::home::nobodys_key()).await
+    }
+
+    /// The same for a query, whose answer may depend on who asks.
+    pub async fn open_to_query(settings: &Settings) -> Result<Self> {
+        Self::open_as(settings, |_| settings.key_to_query_as()).await
     }
 
     async fn open_as(settings: &Settings, key: impl FnOnce(&Home) -> Result<SecretKey>) -> Result<Self> {

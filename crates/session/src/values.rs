@@ -105,7 +105,7 @@ pub fn show(kind: Option<&Type>, bytes: &[u8]) -> Value {
     kind.and_then(|kind| kind.decode(bytes).ok()).unwrap_or_else(|| hex::encode(bytes).into())
 }
 
-/// As JSON if that fits, and otherwise as a string, so that `14C` and `"14C"` mean the same.
+/// As JSON if that fits, and otherwise as a string. Where the word fits as text it keeps any quotes, since it may be a user's own.
 fn parse(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, tess_interface::Error>) -> Result<Vec<u8>> {
     let as_string = encode(&word.into());
     // A byte order mark, as from `"$(cat FILE)"`.
@@ -113,6 +113,7 @@ fn parse(word: &str, encode: impl Fn(&Value) -> Result<Vec<u8>, tess_interface::
         return parse(word.trim_start_matches('\u{feff}'), encode);
     }
     Ok(match parse_json(word) {
+        Ok(Value::String(_)) if as_string.is_ok() => as_string?,
         Ok(json) => encode(&json).or_else(|error| as_string.map_err(|_| error))?,
         Err(error) if word.trim_start().starts_with(['{', '[']) => as_string.map_err(|_| error)?,
         Err(_) => as_string?,

@@ -12,7 +12,7 @@ use super::{Selection, parse};
 /// A key, or its first members.
 #[derive(Clone, Copy)]
 pub enum Given<'a> {
-    /// From a command line, where a string needs no quotes.
+    /// From a command line, where a string is the word itself.
     Word(&'a str),
     Json(&'a Value),
 }

@@ -38,6 +38,21 @@ fn text_that_looks_like_bad_json_stays_text() {
     }
 }
 
+/// Bug 860.
+#[test]
+fn a_word_in_quotes_keeps_them_wherever_it_fits_as_text() {
+    let map = json!({ "name": "it", "key": { "tuple": ["string", "u8"] }, "value": "u8" });
+    let map: StoredMap = serde_json::from_value(map).unwrap();
+    for text in [r#""bob""#, r#" "bob" "#, r#""b\u006fb""#, r#""""#, r#""null""#] {
+        assert_eq!(encoded(json!("string"), text).unwrap(), tess_protocol::encode(text));
+        assert_eq!(encoded(json!({ "option": "string" }), text).unwrap(), tess_protocol::encode(&Some(text)));
+        let prefix = parse(text, |json| map.encode_leading(json)).unwrap();
+        assert_eq!(prefix, map.encode_leading(&json!([text])).unwrap());
+    }
+    let choice = json!({ "enum": [["Yes", { "tuple": [] }]] });
+    assert_eq!(encoded(choice, r#""Yes""#).unwrap(), [0]);
+}
+
 #[test]
 fn a_value_that_the_cell_could_not_decode_is_refused_with_the_cause() {
     let price = json!({ "struct": [["pence", "u128"]] });

@@ -19,7 +19,7 @@ pub(crate) struct Args {
     cell: String,
     /// One of the cell's #[query] methods. `tess call CELL` lists them
     method: String,
-    /// One JSON value for each parameter. A string needs no quotes
+    /// One JSON value for each parameter. A string is the word itself, with any quotes that it has
     #[arg(allow_negative_numbers = true)]
     args: Vec<String>,
     /// Go on, and print each new answer
@@ -28,7 +28,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
-    let session = Session::open_to_look(globals).await?;
+    let session = Session::open_to_query(globals).await?;
     let (cell, querier) = (session.cell(&args.cell).await?, Querier::default());
     let mut module = session.module_of(cell).await?;
     loop {

@@ -17,7 +17,7 @@ pub(crate) struct Args {
     cell: String,
     /// One of the cell's values or maps. Leave it out to read them all
     item: Option<String>,
-    /// One key of that map, as JSON. A string needs no quotes
+    /// One key of that map, as JSON. A string is the word itself, with any quotes that it has
     #[arg(allow_negative_numbers = true, id = "entry", value_name = "KEY")]
     key: Option<String>,
     /// Only the map's entries whose keys begin with these members, as in York or '["York", 5]'

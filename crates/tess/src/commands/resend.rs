@@ -68,7 +68,7 @@ async fn resend(args: Args, globals: &Globals) -> Result<Exit> {
     }
     session.check_upgraded(call.cell().subnet).await?;
     // Rule `nonce.lost`. The pool fills every lost nonce below this call's, unless the client knows whose it is.
-    let (noted, pending) = (session.home.accepted_at(&args.call), session.home.pending_calls()?);
+    let (noted, pending) = (session.home.accepted_at(&args.call)?, session.home.pending_calls()?);
     for (other, acceptance) in
         pending.iter().filter(|(it, _)| (it.cell(), it.sender()) == (call.cell(), call.sender()))
     {

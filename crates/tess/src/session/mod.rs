@@ -27,6 +27,10 @@ impl Session {
         Ok(Self::new(tess_session::Session::open_to_look(globals).await?, globals))
     }
 
+    pub(crate) async fn open_to_query(globals: &Globals) -> Result<Self> {
+        Ok(Self::new(tess_session::Session::open_to_query(globals).await?, globals))
+    }
+
     fn new(inner: tess_session::Session, globals: &Globals) -> Self {
         let (output, heights) = (globals.output(), inner.heights.clone());
         Self {

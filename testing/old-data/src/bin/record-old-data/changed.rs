@@ -170,8 +170,8 @@ fn share_out_control(tess: &Operators, release: &Release) -> Result<()> {
         "call counter add 41",
         &format!("deploy {modules}/lots.wasm"),
         &format!("family {modules}/lot.wasm --creator lots"),
-        "call lots open \"clock\"",
-        "call lots open \"vase\"",
+        "call lots open clock",
+        "call lots open vase",
         "call lot/vase close",
         "call lot/clock bid 7",
     ] {

@@ -42,7 +42,7 @@ async fn assert_whole(files: &Unpacked, cluster: &Cluster, is_restored: bool) {
     assert_eq!(importer.import().await.unwrap().unwrap().parts, 1);
     importer.abandon_import().await.unwrap();
     assert!(tess.run("call lot/clock bid 7").unwrap_err().to_string().contains("TooLow"));
-    tess.run("call lots open \"vase\"").unwrap();
+    tess.run("call lots open vase").unwrap();
     tess.order("passes waive", &["network/user.key", TWO_GOVERNORS[1]]).unwrap();
     assert!(tess.order("width 1", &TWO_GOVERNORS[..1]).is_err(), "one governor of three was obeyed");
     tess.run(&format!("govern sign order.json --key {}", TWO_GOVERNORS[1])).unwrap();
