@@ -1,6 +1,6 @@
 //! The bound on requests under way, for each connection, address and subnet.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tess_fair::Origin;
@@ -14,19 +14,25 @@ const ADDRESS_CONNECTIONS: usize = 4;
 /// Once half of a subnet's room is in use, such an address has only this much. So it takes thousands to use up the rest.
 const ADDRESS_ROOM_MIN: usize = 8;
 
-/// Shares out room for requests. Each subnet has its own, so one that stalls cannot use up that of the others.
+/// Shares out room for requests. Each subnet has its own, and so has each address and each connection for each subnet. So one
+/// that stalls cannot use up the room of the others.
 pub(crate) struct Budget {
     subnets: Vec<Used>,
     /// All subnets that the gateway does not know share the room of one.
     unknown: Used,
-    addresses: Map<Origin, Used>,
+    /// With the place of the subnet in `subnets`.
+    addresses: Map<(Origin, usize), Used>,
     subnet_max: usize,
     connection_max: usize,
 }
 
 /// How much room one connection, address or subnet has in use.
 #[derive(Clone, Default)]
-pub(crate) struct Used(Rc<Cell<usize>>);
+struct Used(Rc<Cell<usize>>);
+
+/// What one connection has in use, for each subnet that it has asked.
+#[derive(Default)]
+pub(crate) struct ConnectionUse(RefCell<Vec<(usize, Used)>>);
 
 /// Room that is in use until this is dropped.
 pub(crate) struct Permit {
@@ -49,14 +55,13 @@ impl Budget {
     pub(crate) fn take(
         &mut self,
         origin: Origin,
-        connection: &Used,
+        connection: &ConnectionUse,
         subnet: SubnetId,
         cost: usize,
     ) -> Option<Permit> {
-        let (subnet, address) = (
-            self.subnets.get(usize::from(subnet.0)).unwrap_or(&self.unknown),
-            self.addresses.entry(origin).or_default(),
-        );
+        let place = usize::from(subnet.0).min(self.subnets.len());
+        let (subnet, connection) = (self.subnets.get(place).unwrap_or(&self.unknown), connection.of(place));
+        let address = self.addresses.entry((origin, place)).or_default();
         let mut free = self.subnet_max - subnet.get();
         if !origin.is_named {
             let room = if free > self.subnet_max / 2 {
@@ -69,7 +74,7 @@ impl Budget {
         if connection.get() + cost > self.connection_max || cost > free || connection.get() >= free {
             return None;
         }
-        let holders = [connection.clone(), address.clone(), subnet.clone()];
+        let holders = [connection, address.clone(), subnet.clone()];
         holders.iter().for_each(|used| used.0.update(|used| used + cost));
         Some(Permit { holders, cost })
     }
@@ -84,8 +89,23 @@ impl Budget {
     }
 }
 
-impl Used {
+impl ConnectionUse {
     pub(crate) fn get(&self) -> usize {
+        self.0.borrow().iter().map(|(_, used)| used.get()).sum()
+    }
+
+    fn of(&self, place: usize) -> Used {
+        let mut all = self.0.borrow_mut();
+        let index = all.iter().position(|(of, _)| *of == place).unwrap_or_else(|| {
+            all.push((place, Used::default()));
+            all.len() - 1
+        });
+        all[index].1.clone()
+    }
+}
+
+impl Used {
+    fn get(&self) -> usize {
         self.0.get()
     }
 }
@@ -101,7 +121,7 @@ mod tests {
     use super::*;
 
     fn take_all(budget: &mut Budget, origin: Origin, subnet: u16) -> Vec<Permit> {
-        let connection = Used::default();
+        let connection = ConnectionUse::default();
         std::iter::from_fn(|| budget.take(origin, &connection, SubnetId(subnet), 1)).collect()
     }
 
@@ -116,6 +136,21 @@ mod tests {
         assert_eq!(take_all(&mut budget, origin, 1).len(), 400);
         drop(greedy);
         assert_eq!(budget.used(), 0);
+    }
+
+    /// Bug 4049.
+    #[test]
+    fn requests_for_a_stalled_subnet_take_no_room_for_another_from_their_connection_or_address() {
+        let (mut budget, origin) = (Budget::new(2, 65_536, 256), Origin { address: 1, is_named: false });
+        let connections = [(); 4].map(|()| ConnectionUse::default());
+
+        let held = [1, 0].map(|subnet| {
+            let mut fill =
+                |it| Vec::from_iter(std::iter::from_fn(|| budget.take(origin, it, SubnetId(subnet), 1)));
+            Vec::from_iter(connections.iter().flat_map(&mut fill))
+        });
+
+        assert!(held[0].len() > 3 * 256 && held[0].len() == held[1].len());
     }
 
     #[test]

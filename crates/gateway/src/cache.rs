@@ -1,10 +1,11 @@
 //! The proofs that recent fetches brought, and whom they may serve.
 //!
-//! A proof may be given to a reader if it is at the reader's own floor, and if all of these hold:
+//! A proof may be given to a reader if it was asked for at most [`SHARING_TIME`] before the read came, and is at the reader's
+//! *floor*. That holds for a proof from the cache, from a shared fetch and from the reader's own. The floor is the highest of these:
 //!
-//! - It was asked for at most [`SHARING_TIME`] before the read came.
-//! - It is at the newest height that the gateway had seen by then. So gateways in a row do not add up their ages.
-//! - It is at the height of the last outcome that the gateway has given the reader's address. So even a caller that keeps no floor
+//! - The height that the reader names.
+//! - The newest height that the gateway had seen [`SHARING_TIME`] before. So gateways in a row do not add up their ages.
+//! - The height of the last outcome that the gateway has given the reader's address. So even a caller that keeps no floor
 //!   reads its own writes.
 
 use std::collections::VecDeque;
@@ -49,7 +50,7 @@ impl Cache {
         Self { proofs, expiries, bytes: 0, bytes_max, heights, written }
     }
 
-    /// Must be called before [`Cache::get`] whenever time has passed, with each subnet's newest height.
+    /// Must be called before [`Cache::floor`] whenever time has passed, with each subnet's newest height.
     pub(crate) fn advance(&mut self, now: Instant, newest: impl Iterator<Item = Height>) {
         while self.expiries.front().is_some_and(|(until, ..)| *until <= now) {
             self.drop_oldest();
@@ -68,17 +69,15 @@ impl Cache {
         }
     }
 
-    pub(crate) fn get(
-        &self,
-        now: Instant,
-        selection: &Selection,
-        reader: Origin,
-        floor: Height,
-    ) -> Option<&Proof> {
+    /// The floor of a reader who names that height.
+    pub(crate) fn floor(&self, reader: Origin, subnet: SubnetId, named: Height) -> Height {
+        let written = self.written.get(&(reader, subnet)).copied().unwrap_or_default();
+        named.max(written).max(Self::required(&self.heights, subnet))
+    }
+
+    pub(crate) fn get(&self, now: Instant, selection: &Selection, floor: Height) -> Option<&Proof> {
         let Cached { proof, until } = self.proofs.get(selection)?;
-        let written = self.written.get(&(reader, selection.subnet)).copied().unwrap_or_default();
-        let height_min = floor.max(written).max(Self::required(&self.heights, selection.subnet));
-        (now < *until && proof.certificate.header.height >= height_min).then_some(proof)
+        (now < *until && proof.certificate.header.height >= floor).then_some(proof)
     }
 
     /// `until` is [`SHARING_TIME`] after it was asked for, or sooner.
@@ -142,7 +141,8 @@ mod tests {
     fn serves(cache: &mut Cache, now: Instant, newest: u64, address: u64, floor: u64) -> bool {
         cache.advance(now, [Height(newest)].into_iter());
         cache.sweep();
-        cache.get(now, &selection(0), Origin { address, is_named: false }, Height(floor)).is_some()
+        let floor = cache.floor(Origin { address, is_named: false }, SUBNET, Height(floor));
+        cache.get(now, &selection(0), floor).is_some()
     }
 
     #[test]

@@ -13,7 +13,7 @@ use tess_protocol::{CallId, Proof, SubnetId};
 use tess_server::SessionId;
 
 use crate::Map;
-use crate::budget::{Permit, Used};
+use crate::budget::{ConnectionUse, Permit};
 use crate::deliveries::{Deliveries, Delivery};
 use crate::metrics::Counters;
 use crate::outboxes::Outboxes;
@@ -53,7 +53,7 @@ pub(crate) struct Clients {
 pub(crate) struct Session {
     /// The subnet of those requests that name none.
     pub(crate) subnet: SubnetId,
-    pub(crate) used: Used,
+    pub(crate) used: ConnectionUse,
     /// How many of its requests for the time wait, which take no permits.
     pub(crate) salts: usize,
     /// The calls that have gone upstream and have no last verdict yet.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tess_client::CancelOnDrop;
 use tess_fair::{Account, Cost, FairQueue, Origin};
@@ -12,7 +12,10 @@ use tess_server::SessionId;
 
 use crate::Map;
 use crate::sizes::{FEEDS_MIN, Sizes};
-use crate::upstream::Selection;
+use crate::upstream::{AGE_MAX, Selection};
+
+/// An idle subnet certifies every 1.5 s.
+const IDLE_AGE_MAX: Duration = Duration::from_millis(1600);
 
 /// An address that is not reserved may take this part of the budget, or of that of [`FEEDS_MIN`] feeds. The gateways and nodes behind this one cannot tell its
 /// users apart, so one must not be able to fill theirs.
@@ -50,6 +53,8 @@ pub(crate) struct Feed {
     newest: Option<Proof>,
     /// When that proof becomes too old.
     current_until: Option<Instant>,
+    /// When its last update came from upstream.
+    pub(crate) updated: Option<Instant>,
     /// Whether the last sweep found it too old.
     was_old: bool,
     /// Present once it has been subscribed to upstream.
@@ -209,6 +214,11 @@ impl Feed {
     /// The newest proof, unless it is too old to be sent.
     pub(crate) fn current(&self, now: Instant) -> Option<&Proof> {
         self.newest.as_ref().filter(|_| self.current_until.is_some_and(|until| now < until))
+    }
+
+    /// Whether the newest proof is older than an idle subnet's newest state can be.
+    pub(crate) fn has_aged(&self, now: Instant) -> bool {
+        self.current_until.is_some_and(|until| until + IDLE_AGE_MAX < now + AGE_MAX)
     }
 
     pub(crate) fn subscribers(&self) -> Vec<Key> {

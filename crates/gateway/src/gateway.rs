@@ -499,6 +499,20 @@ impl State {
             .min()
     }
 
+    fn run_subscriptions_timers(&mut self, now: Instant) {
+        for ((session, tag), selection) in self.subscriptions.run_timers(now, &mut self.clients) {
+            let own =
+                self.clients.sessions.get(&session).filter(|_| self.check_serves(selection.subnet).is_ok());
+            match own.and_then(|own| self.budget.take(session.origin, &own.used, selection.subnet, 1)) {
+                Some(permit) => {
+                    let kind = Kind::Shared(Purpose::FirstUpdate, Height::GENESIS);
+                    self.admitted.push(Admitted { session, tag, selection, kind, permit, since: now });
+                }
+                None => self.subscriptions.send_if_due(now, (session, tag), &mut self.clients),
+            }
+        }
+    }
+
     /// Handles all that has gathered. Answers come first, so that new reads find them in the cache.
     fn turn(&mut self, now: Instant, events: impl Iterator<Item = Event>) {
         let newest = self.upstream.network().subnet_ids().map(|subnet| self.upstream.newest(subnet));
@@ -506,6 +520,7 @@ impl State {
         self.clients.deliveries.begin_turn(self.clients.outboxes.sent_bytes());
         events.for_each(|event| self.handle(now, event));
         self.calls.deliver(now, &mut self.clients);
+        self.run_subscriptions_timers(now);
         for admitted in std::mem::take(&mut self.admitted) {
             if self.clients.sessions.contains_key(&admitted.session)
                 && let Some(admitted) =
@@ -520,7 +535,6 @@ impl State {
             }
         }
         self.answer_readers(now);
-        self.subscriptions.run_timers(now, &mut self.clients);
         while let Some(delivery) = self.clients.deliveries.pop() {
             match delivery {
                 Delivery::Read(session, tag, proof, _permit) => {
@@ -633,6 +647,10 @@ impl State {
                     &self.upstream,
                     &mut self.clients.counters,
                 );
+            }
+            Kind::Page(ReadAt::Retained { min }, reader) => {
+                let min = self.reads.cache.floor(session.origin, subnet, min);
+                self.upstream.query(number, tag, selection, ReadAt::Retained { min }, reader);
             }
             Kind::Page(at, reader) => self.upstream.query(number, tag, selection, at, reader),
             Kind::Ask(question) => self.upstream.ask(number, tag, subnet, question),

@@ -65,7 +65,7 @@ impl Reads {
         &mut self,
         now: Instant,
         selection: Arc<Selection>,
-        reader: Reader,
+        mut reader: Reader,
         occupy: impl FnOnce() -> Slot,
         upstream: &Upstream,
         counters: &mut Counters,
@@ -73,9 +73,9 @@ impl Reads {
         // Such a read is of a nonce or of the newest certificate, for which an old state is of little use.
         let newest =
             if selection.allows_any_age { upstream.newest(selection.subnet) } else { Height::GENESIS };
-        if let Some(proof) =
-            self.cache.get(now, &selection, reader.session.origin, reader.height_min.max(newest))
-        {
+        reader.height_min =
+            self.cache.floor(reader.session.origin, selection.subnet, reader.height_min.max(newest));
+        if let Some(proof) = self.cache.get(now, &selection, reader.height_min) {
             self.served.push((reader, selection, Ok(proof.clone())));
         } else if let Some((_, _, readers)) = self.fetching.get_mut(&selection) {
             readers.push((reader, 0));
@@ -162,31 +162,71 @@ mod tests {
 
     use super::*;
     use crate::UpstreamConfig;
-    use crate::budget::{Budget, Used};
+    use crate::budget::Budget;
     use crate::window::Window;
+
+    fn upstream() -> Upstream {
+        let addresses = |_| Addresses { peer: "127.0.0.1:1".into(), api: "127.0.0.1:1".into() };
+        let (network, _) = Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
+        Upstream::new(Arc::new(network), &UpstreamConfig::default()).unwrap().0
+    }
+
+    fn proof(height: u64) -> Proof {
+        let mut proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
+        proof.certificate.header.height = Height(height);
+        proof
+    }
+
+    fn reader(since: Instant) -> Reader {
+        let session = SessionId::local(0);
+        let permit =
+            Budget::new(1, 100, 10).take(session.origin, &Default::default(), SubnetId(0), 1).unwrap();
+        Reader { session, tag: 0, purpose: Purpose::FirstUpdate, height_min: Height::GENESIS, since, permit }
+    }
 
     /// The gateway is paused after the pool has taken the answer, so the pool's timer does not end the fetch.
     #[tokio::test]
     async fn an_answer_that_is_held_up_past_its_timeout_is_not_a_first_update() {
-        let addresses = |_| Addresses { peer: "127.0.0.1:1".into(), api: "127.0.0.1:1".into() };
-        let (network, _) = Network::deal([1; 32], SecretKey::from_seed([1; 32]).public(), 1, 1, addresses);
-        let (upstream, _events) = Upstream::new(Arc::new(network), &UpstreamConfig::default()).unwrap();
-        let (session, subnet, now) = (SessionId::local(0), SubnetId(0), Instant::now());
-        let selection = Arc::new(Selection::new(subnet, Vec::new(), true));
-        let proof = Proof { certificate: decode(&[0; 130]).unwrap(), witness: Default::default() };
+        let (upstream, session, now) = (upstream(), SessionId::local(0), Instant::now());
+        let selection = Arc::new(Selection::new(SubnetId(0), Vec::new(), true));
 
         let answers = [4, 7].map(|seconds| {
             let (mut reads, mut counters) = (Reads::new(0), Counters::default());
-            let permit = Budget::new(1, 100, 10).take(session.origin, &Used::default(), subnet, 1).unwrap();
-            let (purpose, height_min) = (Purpose::FirstUpdate, Height::GENESIS);
-            let reader = Reader { session, tag: 0, purpose, height_min, since: now, permit };
             let occupy = || Window::<()>::new().occupy(session.origin, 0, 0);
-            reads.read(now, selection.clone(), reader, occupy, &upstream, &mut counters);
+            reads.read(now, selection.clone(), reader(now), occupy, &upstream, &mut counters);
             let later = now + Duration::from_secs(seconds);
-            reads.fetched(later, selection.clone(), Ok(proof.clone()), &upstream, &mut counters);
+            reads.fetched(later, selection.clone(), Ok(proof(0)), &upstream, &mut counters);
             reads.drain_served().next().unwrap().2.map(drop)
         });
 
         assert_eq!(answers, [Ok(()), Err(Rejection::Unavailable)]);
+    }
+
+    /// Bug 4008. The first reader starts the fetch, and the second joins it. Neither names a height.
+    #[tokio::test]
+    async fn a_fetch_serves_nobody_below_their_own_call_or_a_height_that_has_long_been_known() {
+        let (upstream, subnet, now) = (upstream(), SubnetId(0), Instant::now());
+        let (session, selection) = (SessionId::local(0), Arc::new(Selection::new(subnet, Vec::new(), true)));
+        for is_own_call in [true, false] {
+            let (mut reads, mut counters) = (Reads::new(1 << 20), Counters::default());
+            if is_own_call {
+                reads.cache.note_outcome(session.origin, subnet, Height(31));
+            } else {
+                for at in [now - SHARING_TIME, now] {
+                    reads.cache.advance(at, [Height(31)].into_iter());
+                }
+            }
+            for _ in 0..2 {
+                let occupy = || Window::<()>::new().occupy(session.origin, 0, 0);
+                reads.read(now, selection.clone(), reader(now), occupy, &upstream, &mut counters);
+            }
+
+            let served = [30, 31].map(|height| {
+                reads.fetched(now, selection.clone(), Ok(proof(height)), &upstream, &mut counters);
+                reads.drain_served().filter(|(.., answer)| answer.is_ok()).count()
+            });
+
+            assert_eq!(served, [0, 2]);
+        }
     }
 }

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use tess_client::CancelOnDrop;
 use tess_protocol::api::{Rejection, Response, Tag};
+use tess_protocol::limits::SUBSCRIPTION_HEARTBEAT;
 use tess_protocol::{Height, Proof};
 use tess_server::SessionId;
 
+use crate::cache::SHARING_TIME;
 use crate::clients::Clients;
 use crate::deliveries::Delivery;
 use crate::feeds::{Feeds, Key};
@@ -103,7 +105,9 @@ impl Subscriptions {
         clients: &mut Clients,
         upstream: &Upstream,
     ) {
-        let keys = self.feeds.get_mut(selection).map(|feed| feed.subscribers()).unwrap_or_default();
+        let Some(feed) = self.feeds.get_mut(selection) else { return };
+        feed.updated = Some(now);
+        let keys = feed.subscribers();
         clients.counters.feeds_refused +=
             if update == Err(Rejection::Overloaded) { keys.len() as u64 } else { 0 };
         let update = update
@@ -135,13 +139,28 @@ impl Subscriptions {
         Vec::from_iter(self.keys_of(session)).into_iter().for_each(|key| self.unsubscribe(key));
     }
 
-    pub(crate) fn run_timers(&mut self, now: Instant, clients: &mut Clients) {
+    /// Returns the subscribers whose feed's proof has aged while they waited for their interval. The caller must read an update for
+    /// each, as for a new one, or else pass it to [`Subscriptions::send_if_due`]. If the feed's heartbeat is about to come, a
+    /// subscriber waits for that instead. It is then in step with the feed, and costs no more reads.
+    pub(crate) fn run_timers(&mut self, now: Instant, clients: &mut Clients) -> Vec<(Key, Selection)> {
+        let mut aged = Vec::new();
         while self.deadline().is_some_and(|due| due <= now)
             && let Some(Reverse((_, key))) = self.timers.pop()
         {
-            self.subscribers.entry(key).and_modify(|subscriber| subscriber.has_timer = false);
-            self.send_if_due(now, key, clients);
+            let Some(subscriber) = self.subscribers.get_mut(&key) else { continue };
+            subscriber.has_timer = false;
+            match self
+                .feeds
+                .get_mut(&subscriber.selection)
+                .filter(|it| subscriber.is_owed && it.has_aged(now))
+            {
+                None => self.send_if_due(now, key, clients),
+                Some(feed)
+                    if feed.updated.is_some_and(|at| at + SUBSCRIPTION_HEARTBEAT <= now + SHARING_TIME) => {}
+                Some(_) => aged.push((key, Selection::clone(&subscriber.selection))),
+            }
         }
+        aged
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
@@ -176,7 +195,7 @@ impl Subscriptions {
         }
     }
 
-    fn send_if_due(&mut self, now: Instant, key @ (session, tag): Key, clients: &mut Clients) {
+    pub(crate) fn send_if_due(&mut self, now: Instant, key @ (session, tag): Key, clients: &mut Clients) {
         let Some(proof) = self.due(now, key, clients) else { return };
         if clients.deliveries.try_send(proof.witness.len()) {
             return self.send(now, key, proof, clients);

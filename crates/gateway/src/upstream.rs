@@ -22,7 +22,7 @@ use crate::times::Gathered;
 /// As long as a replica waits on a call's behalf.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(5);
-const AGE_MAX: Duration = Duration::from_secs(5);
+pub(crate) const AGE_MAX: Duration = Duration::from_secs(5);
 /// The least time between two updates of a feed. Each subscriber may ask for more.
 const FEED_INTERVAL: Duration = Duration::from_millis(100);
 

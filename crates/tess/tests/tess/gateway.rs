@@ -427,6 +427,41 @@ async fn subscribers_share_one_feed_which_outlives_its_replica_and_ends_with_the
     eventually("the feed to end", async || (inner.metric("feeds") == 0).then_some(())).await;
 }
 
+/// Bug 4077. Calls keep the subnet busy, so an update's time shows how long it has waited.
+#[tokio::test]
+async fn a_subscriber_with_a_long_interval_gets_no_update_that_has_waited_for_all_of_it() {
+    let net = Net::of_13().await;
+    let (front, verified) = (Front::start(&net, |_| {}), Cell::new(tess_protocol::Time(0)));
+    let mut socket = front.connect().await.unwrap();
+    let ranges = vec![KeyRange::only(keys::cell_data(net.counter, b"never written"))];
+    let subscription = tess_protocol::api::Subscription {
+        subnet: SUBNET,
+        height_min: Height::GENESIS,
+        interval_ms: 2000,
+        ranges,
+    };
+    socket.send(&[Request::Subscribe(0, subscription)]).await;
+    let busy = async {
+        let caller = user(1);
+        loop {
+            verified.set(net.add(&caller, 1).await.certificate.header.time);
+        }
+    };
+    let ages = async {
+        let mut ages = Vec::new();
+        for _ in 0..5 {
+            let [Response::Update(_, Ok(proof))] = &socket.receive(1).await[..] else { panic!() };
+            ages.push(verified.get().since(proof.certificate.header.time));
+        }
+        ages
+    };
+
+    let mut ages = tokio::select! { ages = ages => ages, () = busy => unreachable!() };
+
+    ages.sort();
+    assert!(ages[2] < Duration::from_millis(1600), "{ages:?}");
+}
+
 #[tokio::test]
 async fn a_subscriber_is_never_handed_an_update_from_before_its_own_call() {
     let (net, alice) = (Net::of_13().await, user(1));
