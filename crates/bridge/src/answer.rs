@@ -67,7 +67,7 @@ impl From<tess_query::Error> for Answer {
         match error {
             tess_query::Error::Client(error) => error.into(),
             tess_query::Error::Unfit(error) => Self::bad_request(error),
-            tess_query::Error::Unsettled(_) => Self::error(StatusCode::SERVICE_UNAVAILABLE, error),
+            tess_query::Error::TooManyRounds => Self::error(StatusCode::UNPROCESSABLE_ENTITY, error),
         }
     }
 }

@@ -162,7 +162,8 @@ impl Api {
         let Session { pool, client, sealing, .. } = &**self.session;
         let selection = asked.selection(&cell.module.interface).map_err(Answer::bad_request)?;
         self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
-        let reading = pool.read_cell(client, cell.id, &[selection.keys()]).await?;
+        // Requests that are under way together owe each other no order, so none is made again because another has overtaken it.
+        let reading = pool.read_cell(&client.stand_in(cell.id.subnet), cell.id, &[selection.keys()]).await?;
         if reading.summary.module != cell.module.hash {
             return Ok(None);
         }

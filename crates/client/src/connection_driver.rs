@@ -16,7 +16,7 @@ use tokio::time::sleep_until;
 
 use crate::SourceState;
 use crate::clock;
-use crate::dispatch::{Dispatcher, Job};
+use crate::dispatch::{BlockClock, Dispatcher, Job};
 use crate::link::{Event, Frame, Link};
 use crate::link_budget::PoolBudget;
 
@@ -33,12 +33,12 @@ pub(crate) struct Order {
     pub(crate) timeout: Duration,
 }
 
-/// The latest that the subnet's block time can have been at some moment, once that is known.
-pub(crate) type LatestTime = Arc<Mutex<Option<(Instant, Time)>>>;
+/// The dispatcher's clock as of its last response, and the moment from which its local times count.
+pub(crate) type SharedClock = Arc<Mutex<Option<(Instant, BlockClock)>>>;
 
 struct ConnectionDriver {
     dispatcher: Dispatcher,
-    latest_time: LatestTime,
+    clock: SharedClock,
     states: Arc<[SourceState]>,
     /// The server in each of the dispatcher's places, as an index of `states`.
     places: Vec<usize>,
@@ -59,7 +59,7 @@ struct ConnectionDriver {
 /// The task ends when every sender is gone and its work is done.
 pub(crate) fn spawn(
     dispatcher: Dispatcher,
-    latest_time: LatestTime,
+    clock: SharedClock,
     places: usize,
     states: Arc<[SourceState]>,
     budget: Arc<PoolBudget>,
@@ -69,7 +69,7 @@ pub(crate) fn spawn(
     let (events, inbox) = mpsc::channel(EVENTS_QUEUED_MAX);
     let connection_driver = ConnectionDriver {
         dispatcher,
-        latest_time,
+        clock,
         places: (0..places).collect(),
         spares: (places..states.len()).collect(),
         spares_turn: (0, Time::default() + SPARES_TURN),
@@ -177,8 +177,7 @@ impl ConnectionDriver {
                 }
                 let lies = responses.into_iter().filter_map(|it| self.dispatcher.receive(now, replica, it));
                 lies.for_each(|invalid| state.lied(&invalid));
-                let instant = self.epoch + now.since(Time::default());
-                *self.latest_time.lock() = self.dispatcher.latest_time(now).map(|time| (instant, time));
+                *self.clock.lock() = Some((self.epoch, self.dispatcher.clock));
             }
         }
     }

@@ -119,6 +119,8 @@ pub enum Trouble {
     Silence,
     #[error("no replica sent all the pages in that time")]
     SlowPages,
+    #[error("it waited all that time behind this program's other reads of several pages")]
+    ManyLongReads,
     #[error(
         "the cell changed while its pages came, and this client saw a newer height meanwhile; read less, or use a cursor"
     )]

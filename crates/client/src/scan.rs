@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, select_ok};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tess_crypto::SecretKey;
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::PAGE_BYTES_MIN;
@@ -57,8 +56,7 @@ impl ConnectionPool {
     ) -> Result<Reading, Error> {
         let ask = |turn| {
             // With one client for all, each answer would have the lower ones asked for again.
-            let ((done, answer), reader) = (Answer::pair(), Client::new(SecretKey::from_seed([0; 32])));
-            reader.see(subnet, client.seen(subnet));
+            let ((done, answer), reader) = (Answer::pair(), client.stand_in(subnet));
             self.order(
                 subnet,
                 Job::Retain { client: reader, turn, ranges: ranges.clone(), done: Box::new(done) },

@@ -14,7 +14,7 @@ use crate::dispatch::{Job, Subscriber};
 use crate::{Answer, CancelOnDrop, Client, ConnectionPool, Error, Reading, clock};
 
 /// Rule `fresh.silence`. An update is due every 2 s, and the rest allows for moving to another source.
-pub(crate) const STALE_AFTER: Duration = Duration::from_secs(5);
+const STALE_AFTER: Duration = Duration::from_secs(5);
 
 /// The states of some keys of a cell, in order of height. Dropping it ends the subscription.
 #[derive(Debug)]

@@ -20,22 +20,24 @@ mod watch;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tess_client::{Client, ConnectionPool};
+use tess_client::{Attempt, Client, ConnectionPool};
 use tess_crypto::Hash;
 use tess_execution::query::{Circumstances, QueryModule, Rows, Wanted};
 pub use tess_execution::query::{Query, Unfit};
 use tess_protocol::keys::CellSummary;
-use tess_protocol::{CellId, Certificate, Failure, Height, Time, Verdict};
+use tess_protocol::{CellId, Certificate, Height, Time, Verdict};
 use tess_threads::run_blocking;
 use tokio::sync::Semaphore;
 
-use self::snapshot::Snapshot;
+use self::snapshot::{Fetcher, REQUESTS_AT_ONCE, Snapshot, fits_in};
 pub use self::watch::Watch;
 
 /// So many times all rows are read afresh at the newest height, which needs no wait for one to be retained.
 const FRESH_ROUNDS_MAX: u32 = 4;
+/// At one height.
 const ROUNDS_MAX: u32 = 200;
-const ROW_BYTES_MAX: usize = 64 << 20;
+/// How many queries may hold more than a few MiB of rows at once.
+const LARGE_QUERIES_MAX: usize = 8;
 const MODULES_MAX: usize = 32;
 const REMEMBERED_MAX: usize = 1_024;
 
@@ -58,8 +60,11 @@ pub enum Error {
     Client(#[from] tess_client::Error),
     #[error(transparent)]
     Unfit(#[from] Unfit),
-    #[error("cell {0} keeps changing its module, or no replica keeps a height for long enough. Try again")]
-    Unsettled(CellId),
+    /// It is no verdict, since the count of rounds depends on the client's guesses.
+    #[error(
+        "the query has over {ROUNDS_MAX} reads that each depend on the last, so it has no answer. Send it as a call"
+    )]
+    TooManyRounds,
 }
 
 /// Remembers compiled modules, and which rows each query has lately used. Its clones share that. No answer depends on it.
@@ -67,6 +72,7 @@ pub enum Error {
 pub struct Querier {
     memory: Arc<Mutex<Memory>>,
     cores: Arc<Semaphore>,
+    large: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -79,7 +85,8 @@ struct Memory {
 impl Default for Querier {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self { memory: Arc::default(), cores: Semaphore::new(cores).into() }
+        let [cores, large] = [cores, LARGE_QUERIES_MAX].map(|count| Semaphore::new(count).into());
+        Self { memory: Arc::default(), cores, large }
     }
 }
 
@@ -91,52 +98,115 @@ impl Querier {
         client: &Client,
         query: &Query,
     ) -> Result<Answer, Error> {
-        let (mut wanted, mut retained) = (self.guess(client, query).await, None::<Snapshot>);
-        let mut must_retain = false;
-        for rounds in 1..=ROUNDS_MAX {
-            let fetched = match retained.take() {
-                Some(snapshot) => snapshot.extend(pool, wanted.clone()).await,
-                None => Snapshot::take(pool, client, query.cell, &wanted, must_retain).await,
-            };
-            let mut snapshot = match fetched {
-                Err(tess_client::Error::HeightExpired(_)) => {
-                    must_retain = true;
-                    continue;
-                }
+        let (mut wanted, mut rounds) = (self.guess(client, query).await, 0);
+        while rounds < FRESH_ROUNDS_MAX && fits_in(REQUESTS_AT_ONCE, &wanted) {
+            rounds += 1;
+            let (mut snapshot, is_enough) = match Snapshot::newest(pool, client, query.cell, &wanted).await {
+                Err(tess_client::Error::HeightExpired(_)) => break,
                 fetched => fetched?,
             };
-            let Some(module) = self.module(pool, client, query.cell, snapshot.summary.module).await? else {
-                continue;
-            };
-            module.check(query)?;
-            let verdict =
-                match self.run(module, query, snapshot.circumstances(client), &mut snapshot.rows).await {
-                    Ok(verdict) => verdict,
-                    Err(_) if snapshot.rows.bytes() > ROW_BYTES_MAX => over_quota("reads over 64 MiB"),
-                    Err(_) if rounds == ROUNDS_MAX => {
-                        over_quota("has too many reads that each depend on the last")
-                    }
-                    Err(missed) if snapshot.is_retained => {
-                        (wanted, retained) = (missed, Some(snapshot));
-                        continue;
-                    }
-                    Err(missed) => {
-                        must_retain = rounds >= FRESH_ROUNDS_MAX || snapshot.is_cut_short;
-                        // A range is kept whole, since the run may have stopped early in it.
-                        let used = snapshot.rows.used();
-                        wanted.retain(|it| {
-                            used.iter().any(|used| {
-                                used.range.start < it.range.end && it.range.start < used.range.end
-                            })
-                        });
-                        wanted.extend(missed);
-                        continue;
-                    }
-                };
-            remember(&mut self.memory().used, REMEMBERED_MAX, query.clone(), snapshot.rows.used());
-            return Ok(snapshot.answer(verdict, rounds));
+            match self.run_on(pool, client, query, &mut snapshot).await? {
+                Some(Ok(verdict)) if !snapshot.has_aged(pool) => {
+                    return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
+                }
+                Some(Err(missed)) => {
+                    // A range is kept whole, since the run may have stopped early in it.
+                    let used = snapshot.rows.used();
+                    wanted.retain(|it| {
+                        used.iter()
+                            .any(|used| used.range.start < it.range.end && it.range.start < used.range.end)
+                    });
+                    wanted.extend(missed);
+                }
+                _ => {}
+            }
+            if !is_enough {
+                break;
+            }
         }
-        Err(Error::Unsettled(query.cell))
+        // After a lost height the query goes on from the rows that it has found. A rival does not, or it would seem the faster.
+        let found = Mutex::new(wanted.clone());
+        let answer = pool.long_read(client, query.cell.subnet, async |attempt: Attempt| {
+            let wanted = if attempt.is_rival() { wanted.clone() } else { lock(&found).clone() };
+            match self.at_one_height(pool, client, query, &attempt, &wanted, &found).await {
+                Err(Error::Client(error)) => Err(error),
+                ended => Ok(ended),
+            }
+        });
+        let answer = answer.await??;
+        client.see(query.cell.subnet, answer.certificate.header.height);
+        Ok(Answer { rounds: rounds + answer.rounds, ..answer })
+    }
+
+    /// If the height is lost, `found` is left with the rows that the query has come to.
+    async fn at_one_height(
+        &self,
+        pool: &ConnectionPool,
+        client: &Client,
+        query: &Query,
+        attempt: &Attempt,
+        wanted: &[Wanted],
+        found: &Mutex<Vec<Wanted>>,
+    ) -> Result<Answer, Error> {
+        let mut fetcher = Fetcher::new(attempt, &self.large);
+        let mut snapshot = fetcher.take(query.cell, wanted).await?;
+        for rounds in 1..=ROUNDS_MAX {
+            match attempt.apart(self.run_on(pool, client, query, &mut snapshot)).await? {
+                None => return Err(tess_client::Error::HeightExpired(snapshot.header().height).into()),
+                Some(Ok(verdict)) => {
+                    if snapshot.has_aged(pool) {
+                        let row =
+                            attempt.apart(pool.carry_on(client, query.cell, snapshot.row.clone())).await;
+                        // It may read the time, so it runs again. Any further row would be of a height that nobody keeps.
+                        let then = std::mem::replace(&mut snapshot.row, row);
+                        if snapshot.row != then
+                            && let Some(Ok(verdict)) =
+                                attempt.apart(self.run_on(pool, client, query, &mut snapshot)).await?
+                        {
+                            return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
+                        }
+                        snapshot.row = then;
+                    }
+                    return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
+                }
+                Some(Err(missed)) => {
+                    if !attempt.is_rival() {
+                        *lock(found) = [snapshot.rows.used(), missed.clone()].concat();
+                    }
+                    snapshot.rows.make_room();
+                    fetcher.extend(&mut snapshot, missed).await?;
+                }
+            }
+        }
+        Err(Error::TooManyRounds)
+    }
+
+    /// The verdict, or the rows that are lacking. `None` if the module has been deleted since the cell was read.
+    async fn run_on(
+        &self,
+        pool: &ConnectionPool,
+        client: &Client,
+        query: &Query,
+        snapshot: &mut Snapshot,
+    ) -> Result<Option<Result<Verdict, Vec<Wanted>>>, Error> {
+        let Some(module) = self.module(pool, client, query.cell, snapshot.row.summary.module).await? else {
+            return Ok(None);
+        };
+        module.check(query)?;
+        Ok(Some(self.run(module, query, snapshot.circumstances(client), &mut snapshot.rows).await))
+    }
+
+    fn conclude(
+        &self,
+        pool: &ConnectionPool,
+        query: &Query,
+        snapshot: &Snapshot,
+        verdict: Verdict,
+        rounds: u32,
+    ) -> Answer {
+        let used = snapshot.rows.used();
+        remember(&mut self.memory().used, REMEMBERED_MAX, query.clone(), used);
+        snapshot.answer(pool, verdict, rounds)
     }
 
     /// The rows that it used last time, or else those that it asks for first.
@@ -197,12 +267,12 @@ impl Querier {
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
-        self.memory.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.memory)
     }
 }
 
-fn over_quota(what: &str) -> Verdict {
-    Verdict::Failed(Failure::OverQuota(format!("the query {what}")))
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A table that is full begins again.

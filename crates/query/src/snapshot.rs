@@ -1,116 +1,149 @@
 //! Fetching ranges of one cell, all at one height.
 
-use std::time::{Duration, Instant};
-
 use futures_util::future::try_join_all;
-use tess_client::{CellReading, Client, ConnectionPool, Error, Page, with_row};
-use tess_execution::query::{Circumstances, Rows, Wanted};
+use tess_client::{Attempt, CellReading, Client, ConnectionPool, Error, Page, Reading, with_row};
+use tess_execution::query::{Circumstances, ROW_BYTES_MAX, Rows, Wanted};
 use tess_protocol::api::ReadAt;
-use tess_protocol::keys::{self, CellSummary, KeyRange};
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::READ_RANGES_MAX;
-use tess_protocol::{CellId, Certificate, Header, Height, Verdict};
+use tess_protocol::{CellId, Header, Height, Verdict};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::Answer;
 use crate::walk::Walk;
-use crate::{Answer, ROW_BYTES_MAX};
 
 /// One range of a request is left for the cell's row.
-pub(crate) const REQUEST_RANGES_MAX: usize = READ_RANGES_MAX - 1;
-const REQUESTS_AT_ONCE: usize = 8;
+const REQUEST_RANGES_MAX: usize = READ_RANGES_MAX - 1;
+pub(crate) const REQUESTS_AT_ONCE: usize = 8;
 /// More rows than this seldom fit in one page.
-pub(crate) const PAGE_ROWS_MAX: u32 = 2_000;
-pub(crate) const STALE_AFTER: Duration = Duration::from_secs(5);
+const PAGE_ROWS_MAX: u32 = 2_000;
+/// No more is fetched on a guess. It leaves room beside all that a query may need.
+const HELD_BYTES_MAX: usize = ROW_BYTES_MAX + (16 << 20);
+/// A snapshot that holds more needs one of the querier's few permits.
+const SMALL_BYTES_MAX: usize = 2 << 20;
 
 /// The rows of one cell that have been proven at one height.
 pub(crate) struct Snapshot {
     cell: CellId,
-    certificate: Certificate,
-    pub(crate) summary: CellSummary,
+    /// Without entries.
+    pub(crate) row: CellReading,
     pub(crate) rows: Rows,
-    /// Whether a replica keeps the height, so that more can be fetched.
-    pub(crate) is_retained: bool,
-    /// Whether some range needs another page.
-    pub(crate) is_cut_short: bool,
-    /// `None` if it was stale from the start.
-    fresh_since: Option<Instant>,
+}
+
+/// Fetches more rows for a snapshot whose height a source keeps.
+pub(crate) struct Fetcher<'a> {
+    attempt: &'a Attempt,
+    large: &'a Semaphore,
+    permit: Option<SemaphorePermit<'a>>,
+}
+
+impl<'a> Fetcher<'a> {
+    pub(crate) fn new(attempt: &'a Attempt, large: &'a Semaphore) -> Self {
+        Self { attempt, large, permit: None }
+    }
+
+    pub(crate) async fn take(&mut self, cell: CellId, wanted: &[Wanted]) -> Result<Snapshot, Error> {
+        let (first, later) = wanted.split_at(wanted.len().min(REQUEST_RANGES_MAX));
+        let reading = self.attempt.first_page([with_row(cell, &[]), ranges(cell, first)].concat()).await?;
+        let (mut snapshot, pages) = Snapshot::of_first_page(cell, reading)?;
+        let unread = [snapshot.add(first, pages), later.into()].concat();
+        self.extend(&mut snapshot, unread).await?;
+        Ok(snapshot)
+    }
+
+    /// The first range is the one that a run has surely needed. So it gets a page even if the others have taken all the room.
+    pub(crate) async fn extend(&mut self, snapshot: &mut Snapshot, wanted: Vec<Wanted>) -> Result<(), Error> {
+        let first = wanted.first().cloned();
+        let (long, mut short): (Vec<_>, Vec<_>) = wanted.into_iter().partition(|it| it.least > PAGE_ROWS_MAX);
+        while !short.is_empty() && self.has_room(snapshot).await {
+            let asked = Vec::from_iter(short.drain(..short.len().min(REQUESTS_AT_ONCE * READ_RANGES_MAX)));
+            short.extend(self.fetch(snapshot, &asked).await?);
+        }
+        for wanted in long {
+            self.walk(snapshot, wanted).await?;
+        }
+        if !self.has_room(snapshot).await {
+            self.fetch(snapshot, first.as_slice()).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch(&self, snapshot: &mut Snapshot, asked: &[Wanted]) -> Result<Vec<Wanted>, Error> {
+        let ask = |wanted| self.attempt.pages_at(snapshot.header(), ranges(snapshot.cell, wanted));
+        let pages = try_join_all(asked.chunks(READ_RANGES_MAX).map(ask)).await?;
+        Ok(snapshot.add(asked, pages.into_iter().flatten()))
+    }
+
+    /// Fetches a range up to its limit, since that takes few more round trips than its least, and saves runs.
+    async fn walk(&mut self, snapshot: &mut Snapshot, wanted: Wanted) -> Result<(), Error> {
+        let store = keys::cell_store(snapshot.cell).len();
+        let mut walk = Walk::new(snapshot.header(), ranges(snapshot.cell, &[wanted]).remove(0));
+        while self.has_room(snapshot).await
+            && let Some((KeyRange { start, end, limit }, page)) = walk.next(self.attempt).await?
+        {
+            let rows = page.entries.iter().map(|(key, value)| (key[store..].to_vec(), value.to_vec()));
+            let range = KeyRange { start: start[store..].into(), end: end[store..].into(), limit };
+            snapshot.rows.add(&range, rows.collect(), true);
+        }
+        Ok(())
+    }
+
+    async fn has_room(&mut self, snapshot: &Snapshot) -> bool {
+        if snapshot.rows.bytes() > SMALL_BYTES_MAX && self.permit.is_none() {
+            self.permit = self.attempt.apart(self.large.acquire()).await.ok();
+        }
+        snapshot.rows.bytes() <= HELD_BYTES_MAX
+    }
+}
+
+/// Whether requests that are sent together are likely to bring all of it.
+pub(crate) fn fits_in(requests: usize, wanted: &[Wanted]) -> bool {
+    wanted.len() <= requests * REQUEST_RANGES_MAX
+        && wanted.iter().map(|it| u64::from(it.least)).sum::<u64>() <= PAGE_ROWS_MAX.into()
 }
 
 impl Snapshot {
     /// It has no rows yet.
     pub(crate) fn of(cell: CellId, reading: &CellReading) -> Self {
-        let CellReading { certificate, summary, is_stale, .. } = *reading;
-        let fresh_since = (!is_stale).then(Instant::now);
-        Self {
-            cell,
-            certificate,
-            summary,
-            rows: Rows::default(),
-            is_retained: false,
-            is_cut_short: false,
-            fresh_since,
-        }
+        Self { cell, row: CellReading { entries: Vec::new(), ..*reading }, rows: Rows::default() }
     }
 
-    /// Requests that are sent together mostly get one height. If they do not, the error is [`Error::HeightExpired`].
-    pub(crate) async fn take(
+    /// With the pages that follow the cell's row.
+    fn of_first_page(cell: CellId, mut reading: Reading) -> Result<(Self, Vec<Page>), Error> {
+        let pages = reading.pages.split_off(1);
+        Ok((Self::of(cell, &CellReading::first_page(cell, reading)?.0), pages))
+    }
+
+    /// Reads a page of each range at the newest height, and tells whether that was enough. Requests that are sent together
+    /// mostly get one height. If they do not, the error is [`Error::HeightExpired`].
+    pub(crate) async fn newest(
         pool: &ConnectionPool,
         client: &Client,
         cell: CellId,
         wanted: &[Wanted],
-        must_retain: bool,
-    ) -> Result<Self, Error> {
-        let is_retained = must_retain
-            || wanted.len() > REQUESTS_AT_ONCE * REQUEST_RANGES_MAX
-            || wanted.iter().map(|it| it.least).sum::<u32>() > PAGE_ROWS_MAX;
-        let min = Height::GENESIS;
-        let at = if is_retained { ReadAt::Retained { min } } else { ReadAt::Newest { min } };
+    ) -> Result<(Self, bool), Error> {
         let (first, others) = wanted.split_at(wanted.len().min(REQUEST_RANGES_MAX));
-        let (now, later) = if is_retained { (&[][..], others) } else { (others, &[][..]) };
         let requests = [[with_row(cell, &[]), ranges(cell, first)].concat()].into_iter();
-        let requests = requests.chain(now.chunks(READ_RANGES_MAX).map(|it| ranges(cell, it)));
+        let requests = requests.chain(others.chunks(READ_RANGES_MAX).map(|it| ranges(cell, it)));
+        let at = ReadAt::Newest { min: Height::GENESIS };
         let mut readings =
             try_join_all(requests.map(|it| pool.query(Some(client), cell.subnet, at, it))).await?;
 
-        let mut row = readings.remove(0);
-        let (header, mut pages) = (row.certificate.header, row.pages.split_off(1));
-        let mut snapshot = Self { is_retained, ..Self::of(cell, &CellReading::first_page(cell, row)?.0) };
+        let (mut snapshot, mut pages) = Self::of_first_page(cell, readings.remove(0))?;
         for reading in readings {
-            pages.extend(reading.pages_of(header)?);
+            pages.extend(reading.pages_of(snapshot.header())?);
         }
-        let unread = [snapshot.add(wanted, pages), later.into()].concat();
-        snapshot.is_cut_short = !unread.is_empty();
-        if is_retained { snapshot.extend(pool, unread).await } else { Ok(snapshot) }
+        let is_enough = snapshot.add(wanted, pages).is_empty();
+        Ok((snapshot, is_enough))
     }
 
-    pub(crate) async fn extend(
-        mut self,
-        pool: &ConnectionPool,
-        mut unread: Vec<Wanted>,
-    ) -> Result<Self, Error> {
-        while !unread.is_empty() && self.rows.bytes() <= ROW_BYTES_MAX {
-            if let Some(long) = unread.iter().position(|it| it.least > PAGE_ROWS_MAX) {
-                self.walk(pool, unread.remove(long)).await?;
-                continue;
-            }
-            let asked = Vec::from_iter(unread.drain(..unread.len().min(REQUESTS_AT_ONCE * READ_RANGES_MAX)));
-            let ask = |wanted| pool.pages_at(self.certificate.header, ranges(self.cell, wanted));
-            let pages = try_join_all(asked.chunks(READ_RANGES_MAX).map(ask)).await?;
-            unread.extend(self.add(&asked, pages.into_iter().flatten()));
-        }
-        Ok(self)
+    pub(crate) fn header(&self) -> Header {
+        self.row.certificate.header
     }
 
-    /// Fetches a range up to its limit, since that takes few more round trips than its least, and saves runs.
-    async fn walk(&mut self, pool: &ConnectionPool, wanted: Wanted) -> Result<(), Error> {
-        let store = keys::cell_store(self.cell).len();
-        let mut walk = Walk::new(self.certificate.header, ranges(self.cell, &[wanted]).remove(0));
-        while self.rows.bytes() <= ROW_BYTES_MAX
-            && let Some((KeyRange { start, end, limit }, page)) = walk.next(pool).await?
-        {
-            let rows = page.entries.iter().map(|(key, value)| (key[store..].to_vec(), value.to_vec()));
-            let range = KeyRange { start: start[store..].into(), end: end[store..].into(), limit };
-            self.rows.add(&range, rows.collect(), true);
-        }
-        Ok(())
+    /// Whether it was fresh when it came, and is no longer.
+    pub(crate) fn has_aged(&self, pool: &ConnectionPool) -> bool {
+        !self.row.is_stale && pool.has_aged(&self.header())
     }
 
     /// Returns what is left of the ranges that have too few rows.
@@ -131,13 +164,13 @@ impl Snapshot {
     }
 
     pub(crate) fn circumstances(&self, client: &Client) -> Circumstances {
-        let Header { time, height, .. } = self.certificate.header;
-        Circumstances { caller: client.public(), time, height, seq: self.summary.seq }
+        let Header { time, height, .. } = self.header();
+        Circumstances { caller: client.public(), time, height, seq: self.row.summary.seq }
     }
 
-    pub(crate) fn answer(&self, verdict: Verdict, rounds: u32) -> Answer {
-        let is_stale = self.fresh_since.is_none_or(|since| since.elapsed() >= STALE_AFTER);
-        Answer { verdict, certificate: self.certificate, summary: self.summary, is_stale, rounds }
+    pub(crate) fn answer(&self, pool: &ConnectionPool, verdict: Verdict, rounds: u32) -> Answer {
+        let CellReading { certificate, summary, is_stale, .. } = self.row;
+        Answer { verdict, certificate, summary, is_stale: is_stale || self.has_aged(pool), rounds }
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use tess_client::{ConnectionPool, Error, Page};
+use tess_client::{Attempt, Error, Page};
 use tess_protocol::Header;
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::PAGE_BYTES_MIN;
@@ -36,7 +36,7 @@ impl Walk {
     }
 
     /// The next part of the range with all its rows, until the range's limit has been reached.
-    pub(crate) async fn next(&mut self, pool: &ConnectionPool) -> Result<Option<(KeyRange, Page)>, Error> {
+    pub(crate) async fn next(&mut self, attempt: &Attempt) -> Result<Option<(KeyRange, Page)>, Error> {
         while self.wanted > 0
             && let Some((range, page)) = self.parts.pop_front()
         {
@@ -45,14 +45,15 @@ impl Walk {
                 return Ok(Some((range, page)));
             }
             self.parts.push_front((range, None));
-            self.fetch(pool).await?;
+            self.fetch(attempt).await?;
         }
         Ok(None)
     }
 
-    async fn fetch(&mut self, pool: &ConnectionPool) -> Result<(), Error> {
+    async fn fetch(&mut self, attempt: &Attempt) -> Result<(), Error> {
         let (unread, began) = (self.parts.iter().filter(|(_, page)| page.is_none()), Instant::now());
-        let asks = unread.take(self.window).map(|(range, _)| pool.pages_at(self.header, vec![range.clone()]));
+        let asks =
+            unread.take(self.window).map(|(range, _)| attempt.pages_at(self.header, vec![range.clone()]));
         let mut pages = try_join_all(asks).await?.into_iter().flatten();
         let window = if began.elapsed() < QUICK { 2 * self.window } else { self.window / 2 };
         self.window = window.clamp(WINDOW_MIN, WINDOW_MAX);

@@ -7,8 +7,11 @@ use tess_execution::query::Wanted;
 use tess_protocol::keys::KeyRange;
 use tokio::time::timeout;
 
-use crate::snapshot::{PAGE_ROWS_MAX, REQUEST_RANGES_MAX, STALE_AFTER, Snapshot};
+use crate::snapshot::{Snapshot, fits_in};
 use crate::{Answer, Error, Querier, Query};
+
+/// Rule `fresh.silence`.
+const STALE_AFTER: Duration = Duration::from_secs(5);
 
 /// It subscribes to the rows that the query has used, and runs it on each update. If those are too many it subscribes
 /// only to the cell's row, and reads them again.
@@ -75,11 +78,7 @@ impl Watch {
     }
 
     fn ranges(&self) -> Vec<KeyRange> {
-        let fits = |used: &&Vec<Wanted>| {
-            !self.is_large
-                && used.len() <= REQUEST_RANGES_MAX
-                && used.iter().map(|it| it.least).sum::<u32>() <= PAGE_ROWS_MAX
-        };
+        let fits = |used: &&Vec<Wanted>| !self.is_large && fits_in(1, used);
         self.querier
             .memory()
             .used
@@ -113,11 +112,7 @@ impl Watch {
             let is_whole = rows.len() < range.limit.entries as usize;
             snapshot.rows.add(range, rows, is_whole);
         }
-        let Some(module) = querier.module(pool, client, query.cell, reading.summary.module).await? else {
-            return Ok(None);
-        };
-        module.check(query)?;
-        let ending = querier.run(module, query, snapshot.circumstances(client), &mut snapshot.rows).await;
-        Ok(ending.ok().map(|verdict| snapshot.answer(verdict, 0)))
+        let ending = querier.run_on(pool, client, query, &mut snapshot).await?;
+        Ok(ending.and_then(Result::ok).map(|verdict| snapshot.answer(pool, verdict, 0)))
     }
 }

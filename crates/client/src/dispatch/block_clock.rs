@@ -12,8 +12,8 @@ const SALT_DELAY: Duration = Duration::from_secs(1);
 const DRIFT_DIVISOR: u32 = 2000;
 
 /// Bounds the present block time from both sides, and counts on by the local clock.
-#[derive(Default)]
-pub(super) struct BlockClock {
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BlockClock {
     /// A certified time has passed, whoever brought the certificate. A trusted time counts as one.
     least: Option<Sample>,
     /// A block that holds a salt was made after the salt was drawn. To hold the answer back only raises this bound.
@@ -23,7 +23,7 @@ pub(super) struct BlockClock {
 }
 
 /// A block time, and the local time from which it is counted on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Sample {
     local: Time,
     block: Time,
@@ -74,7 +74,7 @@ impl BlockClock {
     }
 
     /// The latest that the block time can be at the local time `at`.
-    pub(super) fn latest(&self, at: Time) -> Option<Time> {
+    pub(crate) fn latest(&self, at: Time) -> Option<Time> {
         self.is_set().then(|| self.estimate(at, Duration::ZERO))
     }
 
@@ -83,7 +83,12 @@ impl BlockClock {
         !self.is_set() || self.is_old(at, block_time)
     }
 
-    /// The same by what it has seen, even if it is not set.
+    /// Whether such a state is surely old by then. An answer about the time that came late makes the other bound far too high.
+    pub(crate) fn has_aged(&self, at: Time, block_time: Time) -> bool {
+        self.least.is_some_and(|least| least.at(at).since(block_time) > AGE_MAX)
+    }
+
+    /// As [`BlockClock::is_stale`], by what it has seen, even if it is not set.
     pub(super) fn is_old(&self, at: Time, block_time: Time) -> bool {
         self.estimate(at, SALT_DELAY).since(block_time) > AGE_MAX
     }

@@ -1,5 +1,6 @@
 //! What a dispatcher is asked to do, and what it remembers while doing it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -184,8 +185,8 @@ pub(super) struct Pending {
     /// How many of its copies have gone out from its tenant's backlog, and whether the last did.
     pub(super) turns: usize,
     pub(super) has_paid: bool,
-    /// The reads that wait for the answer to its first copy.
-    pub(super) sharers: Vec<Tag>,
+    /// The reads that wait for its answer. None of them has sharers.
+    pub(super) sharers: VecDeque<Tag>,
     pub(super) tour: Option<Box<Tour>>,
 }
 
@@ -211,7 +212,7 @@ impl Pending {
             shares_id: false,
             turns: 0,
             has_paid: false,
-            sharers: Vec::new(),
+            sharers: VecDeque::new(),
             tour: None,
         }
     }

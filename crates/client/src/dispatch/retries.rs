@@ -3,18 +3,23 @@
 //! **`repeats.budget`.** Hedges and retries are paid for by answers: one for each read, and one and a half
 //! for each call. So they add no more than a subnet has shown that it can serve. Reads have one budget for
 //! each subnet, and each tenant's calls have another. Each budget holds 4,096, and gains 500 a second in any
-//! case. A request that has had no answer for 5 s is hedged without it. A gateway that has none left passes
-//! `Overloaded` on at once.
+//! case. Reads that share a request earn once, and a copy of a read costs one for each 16 KiB that answers
+//! have lately had. After 5 s without an answer, a call is hedged without the budget, and a read queues for
+//! it. A gateway that has none left passes `Overloaded` on at once.
 //!
 //! **`repeats.by-nonce`.** A call waits while an earlier one of its client's to that cell has been refused,
 //! since it could not run. Each call that gets through releases eight.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tess_crypto::PublicKey;
 use tess_protocol::api::Tag;
+use tess_protocol::keys::KeyRange;
+use tess_protocol::limits::PAGE_BYTES_MIN;
 use tess_protocol::{CellId, NodeSet, Nonce, SignedCall, TenantId, Time};
 
 use super::Dispatcher;
@@ -62,6 +67,10 @@ pub(super) struct Retries {
     queues: BTreeMap<Class, Queue>,
     /// How many calls have joined those.
     queued_calls: u64,
+    /// The place and tag of the last read that was queued for some ranges, by their hash. It may have left since.
+    queued_reads: FxHashMap<u64, (u64, Tag)>,
+    /// A moving average of the answers to reads.
+    read_bytes: usize,
     counted_at: Time,
 }
 
@@ -119,8 +128,10 @@ impl Retries {
     }
 
     pub(super) fn spend(&mut self, work: &Work, copies: usize) {
+        let is_read = matches!(work, Work::Read { .. });
+        let price = if is_read { (self.read_bytes as f64 / PAGE_BYTES_MIN as f64).max(1.0) } else { 1.0 };
         let queue = self.queues.entry(Class::of(work)).or_default();
-        queue.spent = (queue.spent + copies as f64).min(BUDGET_MAX + 1.0);
+        queue.spent = (queue.spent + price * copies as f64).min(queue.spent.max(BUDGET_MAX + price));
     }
 
     /// Pays for one more copy, if that can be afforded.
@@ -130,7 +141,8 @@ impl Retries {
         is_affordable
     }
 
-    pub(super) fn read_answered(&mut self) {
+    pub(super) fn read_answered(&mut self, bytes: usize) {
+        self.read_bytes = (15 * self.read_bytes + bytes) / 16;
         self.queues.entry(Class::Reads).and_modify(|queue| queue.earn(REPEATS_PER_READ));
     }
 }
@@ -156,8 +168,8 @@ impl Dispatcher {
     }
 
     /// Has a request wait for the budget. Its only timer is now its deadline.
-    pub(super) fn queue(&mut self, tag: Tag, pending: Box<Pending>) {
-        let place = match &pending.work {
+    pub(super) fn queue(&mut self, mut tag: Tag, mut pending: Box<Pending>) {
+        let mut place = match &pending.work {
             // An owner must reach its manager however long the queue is.
             Work::Call { call, .. } if call.cell().is_manager() => 0,
             // The oldest may be to a cell that never has room, so calls go to the back.
@@ -170,8 +182,24 @@ impl Dispatcher {
             }
             _ => pending.serial,
         };
+        if let Some((ranges, _)) = self.shareable(&pending.work) {
+            let hash = FxBuildHasher.hash_one(ranges);
+            if let Some((other_place, other)) = self.take_queued_read(hash, ranges) {
+                ((tag, pending), place) = (self.merge([(tag, pending), other]), place.min(other_place));
+            }
+            self.retries.queued_reads.insert(hash, (place, tag));
+        }
         self.retries.queues.entry(Class::of(&pending.work)).or_default().waiting.insert((place, tag));
         self.park(tag, pending, Time::NEVER);
+    }
+
+    /// Takes a read of these ranges out of the queue, with its place there.
+    fn take_queued_read(&mut self, hash: u64, ranges: &[KeyRange]) -> Option<(u64, (Tag, Box<Pending>))> {
+        let (place, tag) = *self.retries.queued_reads.get(&hash)?;
+        let read = self.pending.get(&tag).filter(|read| read.waiting_on.is_empty())?;
+        self.shareable(&read.work).filter(|(theirs, _)| *theirs == ranges)?;
+        self.retries.queues.get_mut(&Class::Reads)?.waiting.take(&(place, tag))?;
+        Some((place, self.pending.remove_entry(&tag)?))
     }
 
     /// Takes out a request whose turn has come, unless it has been answered or sent meanwhile, or must now follow another.
@@ -188,6 +216,11 @@ impl Dispatcher {
             queue.earn(earned);
             queue.spent > 0.0 || !queue.is_empty()
         });
+        if !self.retries.queued_reads.is_empty()
+            && self.retries.queues.get(&Class::Reads).is_none_or(Queue::is_empty)
+        {
+            self.retries.queued_reads = FxHashMap::default();
+        }
         let waiting = self.retries.queues.iter().filter(|(_, queue)| !queue.is_empty());
         for class in Vec::from_iter(waiting.map(|(class, _)| *class)) {
             while let Some(tag) = self.retries.queues.get_mut(&class).and_then(Queue::pop) {

@@ -195,12 +195,20 @@ impl Dispatcher {
             return self.retire(tag, &pending);
         } else if now >= pending.deadline {
             self.retire(tag, &pending);
+            self.pass_on_sharers(&mut pending);
             return pending.time_out(now);
         }
         if let Work::Call { call, caller: Caller::Client { client, .. }, .. } = &pending.work {
             self.revive_before(now, client, call, pending.deadline);
         }
-        let Some(pending) = self.unless_following(now, tag, pending) else { return };
+        let Some(mut pending) = self.unless_following(now, tag, pending) else { return };
+        // Rule `repeats.budget`. The read may have been lost, so it must get its turn. Any late answer is still taken.
+        if pending.is_plain_read()
+            && now.since(pending.sent) >= TIMEOUT_MAX
+            && self.retries.affordable(&pending.work) == 0
+        {
+            pending.waiting_on = NodeSet::EMPTY;
+        }
         let is_stranded = self.is_stranded(&pending);
         let copies = match pending.work {
             Work::Call { .. } if pending.waiting_on.is_empty() => return self.queue(tag, pending),
@@ -264,7 +272,7 @@ impl Dispatcher {
         // Only one gateway is in use, so no answer from another can show that the subnet works.
         let can_compare =
             !self.sources.are_gateways && self.pending.len() > self.subscriptions + FEW_REQUESTS;
-        // One that has waited as long as any may gets a copy even without the budget, since it may have been lost.
+        // A call that has waited as long as any may gets a copy even without the budget, since it may have been lost.
         let affordable = self.retries.affordable(&pending.work).max((waited >= TIMEOUT_MAX).into());
         let copies = if can_compare && !is_overtaken {
             affordable.min((waited >= TIMEOUT_MAX.min(patience * STALL_FACTOR)).into())

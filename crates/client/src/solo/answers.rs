@@ -171,7 +171,10 @@ impl Policy {
             }
             whole => {
                 if let Kind::Read(read) = self.requests.remove(index).kind {
-                    (read.done)(whole.map(|(whole, _)| whole));
+                    // Rule `fresh.window`. It may have aged on its way.
+                    let has_aged =
+                        |it: &CellReading| !self.freshness.is_fresh(&it.certificate.header, cx.now);
+                    (read.done)(whole.map(|(whole, _)| CellReading { is_stale: has_aged(&whole), ..whole }));
                 }
             }
         }

@@ -145,3 +145,63 @@ fn a_later_page_has_more_time_only_if_the_first_was_slow() {
         assert_eq!(page.wait(), wait);
     }
 }
+
+/// Bug 4048. Forty readers share each request, so forty copies for each would be far more than the subnet has ever served.
+#[test]
+fn a_crowd_that_shares_its_requests_shares_their_copies_too() {
+    for (faulty, manner) in
+        [(0..4, Manner::Paused), (ALL, Manner::Paused), (ALL, Manner::Rejects(Rejection::Unavailable))]
+    {
+        let (mut model, users, mut reads) = (Model::new(), Vec::from_iter((0..400).map(user)), Vec::new());
+        let mut look = |model: &mut Model, requests| {
+            for crowd in users.chunks(40).cycle().take(requests) {
+                reads.extend(crowd.iter().map(|user| model.read(user)));
+                model.run(ms(10));
+            }
+        };
+        look(&mut model, 50);
+        model.make(faulty.clone(), manner.clone());
+        look(&mut model, 700);
+        model.make(faulty, Manner::Honest);
+        let before = model.sent.len();
+
+        look(&mut model, 100);
+        model.run(ms(6000));
+
+        assert!(reads.iter().all(|read| read.answer().pages[0].entries.len() == 1));
+        assert!(model.sent.len() - before < 1500, "{manner:?}: {} copies", model.sent.len() - before);
+    }
+}
+
+#[test]
+fn a_sharer_outlives_the_read_that_it_joined_and_gets_its_rejection() {
+    let mut model = Model::new();
+    model.make(ALL, Manner::Paused);
+    let [hasty, patient, last] = [500, 9000, 9000].map(|timeout| {
+        model.timeout = ms(timeout);
+        model.read(&user(timeout as u32))
+    });
+    model.run(ms(600));
+    model.make(ALL, Manner::Honest);
+    model.run(ms(1000));
+    assert!(matches!(hasty.error(), Error::ReadTimedOut { .. }));
+    assert_eq!(patient.answer(), last.answer());
+
+    model.make(ALL, Manner::Rejects(Rejection::ReadTooLarge));
+    let reads = [1, 2, 3].map(|number| model.read(&user(number)));
+    model.run(ms(1000));
+    assert!(reads.iter().all(|read| read.error().rejection() == Some(&Rejection::ReadTooLarge)));
+}
+
+/// Bug 4028.
+#[test]
+fn an_answer_that_has_aged_on_its_way_is_marked_as_stale() {
+    let mut model = Model::new();
+    model.run(ms(300));
+    model.make(ALL, Manner::VeryFar);
+
+    let read = model.read(&user(1));
+    model.run(ms(8000));
+
+    assert!(read.answer().is_stale);
+}

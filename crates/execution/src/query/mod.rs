@@ -12,7 +12,7 @@ use tess_interface::Interface;
 use tess_protocol::limits::{ARGS_BYTES_MAX, MESSAGE_GAS_MAX};
 use tess_protocol::{Caller, CellId, Failure, Height, SubnetId, Time, Verdict};
 
-pub use self::rows::{Rows, Wanted};
+pub use self::rows::{ROW_BYTES_MAX, Rows, Wanted};
 use crate::sandbox::{Access, Ending, Entry, Host, Invocation, Outgoing, Sandbox, Timer};
 
 /// Enough to walk a million rows.
@@ -73,7 +73,7 @@ impl QueryModule {
     /// Returns the verdict that a call would get in that state, or else the rows that are lacking.
     pub fn run(&self, query: &Query, at: Circumstances, rows: &mut Rows) -> Result<Verdict, Vec<Wanted>> {
         let mut sandbox = Sandbox::new(None);
-        sandbox.load_if_compiled(self.hash);
+        sandbox.load_if_compiled(self.hash).expect("the one copy of its code lives in `_sandbox`");
         sandbox.instantiate(self.hash);
         let invocation = Invocation {
             entry: Entry::Call(&query.method),
@@ -92,6 +92,9 @@ impl QueryModule {
         *rows = *host;
         Ok(match run.ending {
             _ if !missed.is_empty() => return Err(missed),
+            _ if rows.needs_too_much() => {
+                Verdict::Failed(Failure::OverQuota("the query reads over 64 MiB".into()))
+            }
             Ending::Failed(failure) => Verdict::Failed(failure),
             Ending::Reply(reply) if !has_written => Verdict::Replied(reply),
             Ending::Refuse(refusal) | Ending::CommitThenRefuse(refusal) if !has_written => {
@@ -145,8 +148,9 @@ impl Host for Box<Rows> {
 
     fn log(&mut self, _: &str) {}
 
-    /// A run that has guessed enough is charged all its gas, which ends it.
+    /// A run that has guessed enough, or needs too much, is charged all its gas, which ends it.
     fn last_access(&self) -> Access {
-        Access { levels: if self.has_guessed_enough() { GAS_MAX } else { 0 }, replaced_bytes: 0 }
+        let must_stop = self.has_guessed_enough() || self.needs_too_much();
+        Access { levels: if must_stop { GAS_MAX } else { 0 }, replaced_bytes: 0 }
     }
 }

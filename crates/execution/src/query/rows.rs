@@ -1,9 +1,14 @@
 //! What is known of one cell's store at one height, and what a run has used of that or has lacked.
 //!
+//! A row is *needed* if the run has read it before its first guess, so that a call would read it too. Only such rows count
+//! towards the limit. The others were fetched on a guess, and are dropped when room is short.
+//!
 //! `sdk/typescript/src/query/rows.ts` does the same.
 
 use tess_protocol::keys::{KeyRange, Limit};
 
+/// Of the keys and values that a query may need.
+pub const ROW_BYTES_MAX: usize = 64 << 20;
 /// A run is stopped after so many reads of rows that are not at hand.
 const GUESSES_MAX: usize = 256;
 /// A walk is first given so many rows, and then this many times what it has used.
@@ -24,6 +29,9 @@ pub struct Rows {
     /// In order, and without overlaps.
     segments: Vec<Segment>,
     bytes: usize,
+    needed_bytes: usize,
+    /// Whether rows have been dropped. Guesses have then been wasteful, so only a walk is given more than it lacks.
+    has_dropped: bool,
     missed: Vec<Wanted>,
     guesses: usize,
     /// The indices of the segment and the row that this run has last found.
@@ -38,9 +46,43 @@ struct Segment {
     rows: Vec<Row>,
     /// The least range that has all that this run has learned here, in the direction of its first read.
     used: Option<KeyRange>,
+    /// Whether this run has needed each *slot*: the gap before the first row, that row, the next gap, and so on.
+    needed: Vec<bool>,
 }
 
 impl Segment {
+    fn new(start: Vec<u8>, end: Vec<u8>, rows: Vec<Row>) -> Self {
+        Self { start, end, used: None, needed: vec![false; 2 * rows.len() + 1], rows }
+    }
+
+    /// Notes that the run has needed the row and the gap that leads to it. Returns the row's bytes, the first time.
+    fn need(&mut self, row: usize, is_backwards: bool) -> usize {
+        self.needed[2 * (row + usize::from(is_backwards))] = true;
+        if std::mem::replace(&mut self.needed[2 * row + 1], true) { 0 } else { bytes_of(&self.rows[row]) }
+    }
+
+    fn start_of(&self, slot: usize) -> Vec<u8> {
+        match slot {
+            0 => self.start.clone(),
+            _ if slot == self.needed.len() => self.end.clone(),
+            _ if slot % 2 == 1 => self.rows[slot / 2].0.clone(),
+            _ => KeyRange::only(&*self.rows[slot / 2 - 1].0).end,
+        }
+    }
+
+    fn into_needed_parts(mut self) -> Vec<Self> {
+        let (mut first, mut parts) = (0, Vec::new());
+        for run in self.needed.chunk_by(bool::eq) {
+            let past = first + run.len();
+            parts.extend(run[0].then(|| (self.start_of(first), self.start_of(past), first / 2..past / 2)));
+            first = past;
+        }
+        let mut rows =
+            |indices| Vec::from_iter(<[Row]>::iter_mut(&mut self.rows[indices]).map(std::mem::take));
+        let parts = parts.into_iter().filter(|(start, end, _)| start < end);
+        parts.map(|(start, end, indices)| Self::new(start, end, rows(indices))).collect()
+    }
+
     fn indices(&self, start: &[u8], end: &[u8]) -> std::ops::Range<usize> {
         let [start, end] = [start, end].map(|bound| self.rows.partition_point(|(key, _)| &key[..] < bound));
         start..end
@@ -72,9 +114,9 @@ impl Rows {
                     let end = next.map_or(&end, |next| (&next.start).min(&end)).clone();
                     let rows =
                         Vec::from_iter(rows.extract_if(.., |(key, _)| (&start..&end).contains(&&*key)));
-                    self.bytes += rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
+                    self.bytes += rows.iter().map(bytes_of).sum::<usize>();
                     let start = std::mem::replace(&mut start, end.clone());
-                    self.segments.insert(at, Segment { start, end, rows, used: None });
+                    self.segments.insert(at, Segment::new(start, end, rows));
                 }
             }
             at += 1;
@@ -84,6 +126,14 @@ impl Rows {
     /// Of the keys and values.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// If it holds more than a query may need, this drops all that the last run has not needed, and forgets what that has used.
+    pub fn make_room(&mut self) {
+        if self.bytes > ROW_BYTES_MAX {
+            self.segments = self.segments.drain(..).flat_map(Segment::into_needed_parts).collect();
+            (self.bytes, self.has_dropped) = (self.needed_bytes, true);
+        }
     }
 
     /// What the last run has used, with room for that to have grown by another height.
@@ -102,8 +152,15 @@ impl Rows {
     }
 
     pub(super) fn begin_run(&mut self) {
-        self.segments.iter_mut().for_each(|segment| segment.used = None);
-        (self.guesses, self.cursor, self.has_written) = (0, None, false);
+        for segment in &mut self.segments {
+            segment.used = None;
+            segment.needed.fill(false);
+        }
+        (self.guesses, self.needed_bytes, self.cursor, self.has_written) = (0, 0, None, false);
+    }
+
+    pub(super) fn needs_too_much(&self) -> bool {
+        self.needed_bytes > ROW_BYTES_MAX
     }
 
     pub(super) fn take_missed(&mut self) -> Vec<Wanted> {
@@ -131,6 +188,9 @@ impl Rows {
         let (segment, row) =
             self.step(start, end, is_backwards).or_else(|| self.find(start, end, is_backwards))?;
         self.cursor = Some((segment, row));
+        if self.guesses == 0 {
+            self.needed_bytes += self.segments[segment].need(row, is_backwards);
+        }
         let (key, value) = &self.segments[segment].rows[row];
         Some((key, value))
     }
@@ -191,6 +251,11 @@ impl Rows {
                 used.end.clone_from(&end);
             }
             match found {
+                _ if self.guesses > 0 => {}
+                Some(row) => self.needed_bytes += segment.need(row, is_backwards),
+                None => segment.needed[2 * inside.start] = true,
+            }
+            match found {
                 Some(row) => return Some((at, row)),
                 None if is_backwards => left.end = start,
                 None => left.start = end,
@@ -205,7 +270,11 @@ impl Rows {
         self.guesses += 1;
         let is_new = |map: &KeyRange| !self.missed.iter().any(|it| it.range.start.starts_with(&map.start));
         let mut used = 0;
-        if let Some(map) = map_of(&range.start).filter(is_new) {
+        let adjoins = |it: &Segment| {
+            if range.limit.is_backwards { it.start == range.end } else { it.end == range.start }
+        };
+        let may_reach_on = |map: &KeyRange| !self.has_dropped || self.segments_in(map).any(adjoins);
+        if let Some(map) = map_of(&range.start).filter(is_new).filter(may_reach_on) {
             let counts = self.segments_in(&map).filter_map(Segment::used_rows).map(|(_, rows)| rows.max(1));
             used = counts.sum();
             match range.limit.is_backwards {
@@ -225,6 +294,10 @@ impl Rows {
         let first = self.segments.partition_point(|it| it.end <= range.start);
         self.segments[first..self.segments.partition_point(|it| it.start < range.end)].iter()
     }
+}
+
+fn bytes_of((key, value): &Row) -> usize {
+    key.len() + value.len()
 }
 
 /// All keys of the map that has this one.

@@ -90,6 +90,10 @@ pub(super) fn compiled(
     let types = Types::of(wasm, &valid.outline);
     let compiled = Arc::new(Compiled { code: machine_code(&metered, cache)?, outline: valid.outline, types });
     let mut loaded = loaded();
+    // Another thread may have compiled it meanwhile. Only one copy may live, or the table could lose a module that is in use.
+    if let Some(first) = loaded.get(&hash).and_then(Weak::upgrade) {
+        return Ok(first);
+    }
     loaded.retain(|_, compiled| compiled.strong_count() > 0);
     loaded.insert(hash, Arc::downgrade(&compiled));
     Ok(compiled)

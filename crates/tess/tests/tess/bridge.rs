@@ -1,6 +1,7 @@
 //! `tess bridge` between curl, the example `checkout` and a mock provider of payments.
 
 mod calls;
+mod hard_queries;
 mod indexes;
 mod large_modules;
 mod neighbours;

@@ -116,3 +116,32 @@ fn a_module_that_is_uploaded_in_parts_answers_calls_and_queries() {
 
     assert!(matches!(answer, Ok(_) | Err(No::Refused(_))) && answer == net.call(&ann, ask()), "{answer:?}");
 }
+
+/// Bug 4039.
+#[test]
+fn each_copy_of_a_module_that_threads_have_compiled_together_outlives_the_others() {
+    use tess_execution::query::{Circumstances, Query, QueryModule, Rows};
+
+    let listings =
+        tess_build::build_cell_once(concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/cells/listings"))
+            .unwrap();
+    let query = Query { cell: "0.1.1".parse().unwrap(), method: "digest".into(), args: vec![0; 4] };
+    let (time, height, caller) = (Default::default(), Default::default(), tess_crypto::PublicKey([0; 32]));
+    for round in 0..8 {
+        // A custom section makes it a module that no other test has compiled.
+        let (wasm, together) =
+            ([&listings[..], &[0, 3, 1, b'x', round]].concat(), std::sync::Barrier::new(4));
+        let compile = || {
+            together.wait();
+            QueryModule::compile(&wasm).unwrap()
+        };
+        let mut copies = std::thread::scope(|scope| {
+            Vec::from([(); 4].map(|()| scope.spawn(compile)).map(|it| it.join().unwrap()))
+        });
+
+        while let Some(copy) = copies.pop() {
+            let at = Circumstances { caller, time, height, seq: 0 };
+            assert!(copy.run(&query, at, &mut Rows::default()).is_ok());
+        }
+    }
+}

@@ -54,6 +54,12 @@ pub fn fill(from: u32, to: u32, padding_bytes: u16) {
     }
 }
 
+/// Gives each of these rows that other.
+#[call]
+pub fn link(rows: Vec<(u32, u32)>) {
+    rows.into_iter().for_each(|(number, other)| ROWS.insert(&number, &Row { other, padding: Vec::new() }));
+}
+
 /// Takes a show from the back for each `true`, and from the front for each `false`.
 #[query]
 pub fn walk(city: Option<String>, day: Option<Day>, ends: Vec<bool>) -> Vec<(Show, u32)> {
@@ -144,6 +150,8 @@ pub enum Trick {
     Divide(f64),
     TellTheCaller,
     TellTheTime,
+    /// Calls so deep, and keeps nothing in memory meanwhile.
+    Descend(u32),
 }
 
 #[query]
@@ -163,8 +171,18 @@ pub fn trick(trick: Trick) -> Step<Vec<u8>> {
         Trick::Divide(zero) => return Ok((zero / core::hint::black_box(zero)).to_le_bytes().into()),
         Trick::TellTheCaller => return Ok(tess_cell::encode(&(cell::caller(), cell::id()))),
         Trick::TellTheTime => return Ok(cell::time_us().to_le_bytes().into()),
+        Trick::Descend(depth) => return Ok(descend(depth).to_le_bytes().into()),
     }
     Ok(Vec::new())
+}
+
+#[inline(never)]
+fn descend(depth: u32) -> u32 {
+    match depth.checked_sub(1).map(descend) {
+        None => 0,
+        Some(7_777_777) => descend(depth - 1),
+        Some(below) => below.wrapping_mul(3) ^ depth,
+    }
 }
 
 #[answer]

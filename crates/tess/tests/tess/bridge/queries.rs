@@ -11,26 +11,26 @@ use tess_query::{Querier, Query, Watch};
 use super::*;
 use crate::net::{TIMEOUT, key};
 
-struct User {
-    pool: ConnectionPool,
-    client: Client,
+pub(super) struct User {
+    pub(super) pool: ConnectionPool,
+    pub(super) client: Client,
     cell: CellId,
     querier: Querier,
 }
 
 impl User {
-    fn of(shop: &Shop) -> Self {
+    pub(super) fn of(shop: &Shop) -> Self {
         let read = shop.site.json("read listings rows 0");
         let (cell, client) = (read["cell"].as_str().unwrap().parse().unwrap(), Client::new(key(0)));
         client.see(SubnetId(0), tess_protocol::Height(read["height"].as_u64().unwrap()));
         Self { pool: shop.site.pool(), client, cell, querier: Querier::default() }
     }
 
-    async fn call(&self, method: &str, args: &impl borsh::BorshSerialize) -> Verdict {
+    pub(super) async fn call(&self, method: &str, args: &impl borsh::BorshSerialize) -> Verdict {
         self.pool.call(&self.client, self.cell, method, &encode(args)).await.unwrap().verdict
     }
 
-    fn query(&self, method: &str, args: &impl borsh::BorshSerialize) -> Query {
+    pub(super) fn query(&self, method: &str, args: &impl borsh::BorshSerialize) -> Query {
         Query { cell: self.cell, method: method.into(), args: encode(args) }
     }
 
