@@ -1524,3 +1524,11 @@ Nobody else has read these yet.
 |---|---|---|
 | `a_pending_call_outlasts_a_restart…` | After an absence of 95 s it expects 504, where it expected 202. It first shows 202 after 95 s with the bridge running, and across a short restart | That 202 was [bug 835](bugs/bug-835-pending-call-given-up.md): the bridge cannot tell this call from one that has ended |
 | `after_a_restore_the_bridge_calls_again…` | The bridge is started with `--lost-calls discard` after the restore | Going on unasked was [bug 4023](bugs/bug-4023-a-lost-order-could-only-be-paid-again.md) |
+
+## Clients and queries, in version 18
+
+| Test | Change | Verdict |
+|---|---|---|
+| `deploy`, in the TypeScript tests' `network.ts` | It gives `module` in place of `isCurrent`, which now fetches the module for a read (bug 4009). Its cells make the requests that they made before | Not yet checked |
+| The storefront's `liars.test.ts` | Its venues name their modules, for the same reason | Not yet checked |
+| Old data's `call lots open "vase"` | The name has lost its quotes, which are now text (bug 860) | Not yet checked |

@@ -711,18 +711,32 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) (open) |
 | 4004 | [after a restore, an order that was submitted again deleted another cell](bug-4004-an-old-order-deleted-a-new-cell.md) |
 | 4006 | [a tenant's keys made `tess backup` and `tess restore` fill the disk](bug-4006-deep-keys-made-a-download-endless.md) |
+| 4007 | [`tess query` answered for another user](bug-4007-tess-query-asked-as-the-zero-key.md) |
+| 4008 | [a gateway's read missed the call that it had just confirmed](bug-4008-a-gateways-read-missed-the-readers-call.md) |
+| 4009 | [a proof from before an upgrade was read with the new types](bug-4009-an-old-proof-was-read-with-new-types.md) |
+| 4013 | [a query that needed 5 MB failed as "over 64 MiB"](bug-4013-guessed-rows-counted-towards-a-querys-limit.md) |
+| 4014 | [a query that lost its height failed as `OverQuota`](bug-4014-a-lost-height-failed-a-query.md) |
+| 4027 | [one failed read let `tess` take a pending call's nonce](bug-4027-an-unreadable-note-freed-a-nonce.md) |
+| 4028 | [a slow query, or an answer that was held up, was not marked as stale](bug-4028-an-answer-aged-unmarked.md) |
+| 4029 | [TypeScript took "NY" for the tuple ("N", "Y")](bug-4029-text-was-taken-for-a-tuple.md) |
+| 4030 | [a query that called too deep replied in TypeScript](bug-4030-typescript-counted-no-stack.md) |
 | 4032 | [one governor brought a suspended tenant to another subnet, unsuspended and with its old quotas](bug-4032-one-governor-revived-a-tenant.md) |
 | 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) |
 | 4034 | [one address's dials made a gateway kill its workers](bug-4034-a-burst-of-dials-killed-workers.md) |
 | 4035 | [a reader without a key filled every node's disk](bug-4035-a-reader-filled-every-disk.md) |
 | 4036 | [a `Host` header claimed any address](bug-4036-a-host-header-claims-an-address.md) |
 | 4038 | [a conversion under load filled a disk that had the room that it asked for](bug-4038-a-conversion-filled-the-disk.md) |
+| 4039 | [queries that arrived together crashed the bridge](bug-4039-queries-at-once-crashed-the-bridge.md) |
 | 4040 | [a checkpoint that could not start a thread crashed every node](bug-4040-a-checkpoint-without-a-spare-thread.md) |
 | 4041 | [idle connections took the store's files](bug-4041-idle-connections-took-the-stores-files.md) |
 | 4042 | [one worker that could not be replaced ended its gateway](bug-4042-one-worker-ended-its-gateway.md) |
 | 4043 | [values of over 8 KiB took a node's memory to six times its budget](bug-4043-large-values-pinned-the-memory.md) |
 | 4046 | [wipes in turn raised the suspicion of a restore for good](bug-4046-wipes-in-turn-raised-a-suspicion.md) |
 | 4044 | [a node with a store of version 15 or 16 fetched a snapshot for ever](bug-4044-an-old-store-fetched-for-ever.md) |
+| 4047 | [after a burst of long reads, a pool served no such read again](bug-4047-a-burst-of-long-reads-never-ended.md) |
+| 4048 | [after four nodes paused, a crowd's looks fell ever further behind](bug-4048-shared-reads-were-repeated-one-by-one.md) |
+| 4049 | [calls to a stalled subnet shut a client out of healthy ones](bug-4049-a-stalled-subnet-took-a-connections-room.md) |
+| 4052 | [one bad gateway held a query, or failed it](bug-4052-one-bad-gateway-held-a-query.md) |
 | 4061 | [after one interrupted refresh, each later one reported success, and the backup was refused](bug-4061-an-interrupted-refresh-spoilt-later-ones.md) |
 | 4063 | [a newer `tess` replaced a backup by one that its network could not restore](bug-4063-a-newer-tess-replaced-a-usable-backup.md) |
 | 4050 | [a short loss of packets stranded the calls that a far node had admitted](bug-4050-a-lost-batch-stranded-its-calls.md) |
@@ -733,6 +747,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4083 | [a stopping gateway dropped requests for the time](bug-4083-a-stopping-gateway-dropped-requests-for-the-time.md) |
 | 4084 | [slow UDP was preferred to quick TCP](bug-4084-slow-udp-was-preferred-to-quick-tcp.md) |
 | 4085 | [a conversion asked for room for rows that had been deleted](bug-4085-a-conversion-asked-room-for-deleted-rows.md) |
+| 4075 | [many queries at once ran Chromium out of memory](bug-4075-many-queries-ran-a-browser-out-of-memory.md) |
+| 4076 | [past 64 watches, a client's watches lagged without a word](bug-4076-many-watches-lagged-without-a-word.md) |
+| 4077 | [a gateway sent old updates to a subscriber with a long interval](bug-4077-old-updates-after-a-long-interval.md) |
 | 4090 | [a test let go of a port, and bound it later](bug-4090-a-port-was-let-go.md) |
 | 4003 | [data folders that went back by copy gave a name a second cell, which hid the first](bug-4003-a-copied-folder-gave-a-name-two-cells.md) |
 | 4019 | [a restore gave a name two cells, if its family had been deleted and set up elsewhere](bug-4019-a-family-that-was-set-up-anew.md) |

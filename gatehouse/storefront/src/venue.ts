@@ -27,7 +27,7 @@ export interface ShopFile {
 export class Venue {
   readonly world: ShopFile["world"];
   readonly tenant: number;
-  /** The page is served with its cells, and watches those that it calls. So it fetches only the modules of an upgrade. */
+  /** The page is served with its cells, and watches those that it calls. So with their hashes it fetches only the modules of an upgrade. */
   readonly options: Record<"section" | "wallet", CellOptions>;
 
   constructor({ tenant, world, modules }: ShopFile) {

@@ -83,11 +83,11 @@ export type OutcomeOf<S extends Shape, M extends Name<S["calls"]>> = Outcome<
 
 export interface CellOptions {
   /**
-   * Says that the interface is that of the module which the cell has now, as when a page is served with it. The first module
-   * that this client sees is then not fetched, and a call reads nothing first. Reads rely on that word, and calls do not.
+   * Says that the interface is that of the module which the cell has now, as when a page is served with it. A call then reads
+   * nothing first. A read still fetches its module once, since any proof may be from just before an upgrade.
    */
   isCurrent?: boolean;
-  /** The hash of the module that the interface was made from. It saves as much as `isCurrent`, and is safe if the cell has been upgraded since. */
+  /** The hash of the module that the interface was made from. It implies `isCurrent`, and that module is never fetched. */
   module?: Uint8Array;
   /** Says that the module has no interface. It implies `isCurrent`, and calls name no types, so nothing guards them from an upgrade. */
   isUndescribed?: boolean;
@@ -287,7 +287,9 @@ export class Cell<S extends Shape = Shape> {
   async readRelayed<T extends unknown[]>(views: [...Views<T>], proof: Uint8Array): Promise<Seen<T>> {
     const copies = copiesOf(views);
     const read = await this.client.readRelayed(this.id, rangesOf(copies), proof);
-    const isOld = (await this.#checkRead(copies, read, {})) || this.#isOvertaken(read);
+    // The proof may be from before an upgrade to these very types, which only a read of the present state shows.
+    const isOfOtherTypes = (error: unknown) => error instanceof InterfaceChanged || Promise.reject(error);
+    const isOld = (await this.#checkRead(copies, read, {}).catch(isOfOtherTypes)) || this.#isOvertaken(read);
     return seen<T>(copies, isOld ? await this.#read(copies) : read);
   }
 
@@ -335,7 +337,7 @@ export class Cell<S extends Shape = Shape> {
 
   /** Returns whether the module had to be fetched. The user has then seen a newer height, so the read is made again. */
   #checkRead(views: View<unknown>[], read: CellRead, options: WaitOptions): Promise<boolean> {
-    this.#modules.note(this.id, read, this.#current);
+    this.#modules.note(this.id, read, this.#isUndescribed ? this.#current : undefined);
     const used = views.flatMap(({ uses }) => uses ?? this.declarations.filter(({ kind }) => kind !== "call"));
     return this.#modules.check(this.id, read.module, used, options, this.#current);
   }

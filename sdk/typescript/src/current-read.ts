@@ -4,7 +4,7 @@
 // given to the application. The read's own tries do not count as seen. A cursor's later pages are older by
 // design.
 //
-// 1. If the user has seen a newer height, or the read's own is over 5 s old, the client reads the cell's row,
+// 1. If the user has seen a newer height, or the read's own is no longer fresh, the client reads the cell's row,
 //    for up to 5 s. If `paging.carry-on` shows the store to be unchanged, the entries are given with the new
 //    height. Otherwise a read that is only old is marked as stale.
 // 2. An overtaken read is made again until its wait ends, and then fails.
@@ -23,8 +23,6 @@ import type { Selection } from "./wire.ts";
 
 /** How long a read that has all its pages tries to show that they still hold at a newer height. */
 const CATCHING_UP_MS_MAX = 5000;
-/** Added to the usual limit on a proof's age, so that the pages have 5 s in all. */
-const EXTRA_AGE_MS = 3000;
 const OVERTAKEN =
   "the cell changed while its pages came, and this client saw a newer height meanwhile; read less, or use a cursor";
 
@@ -48,7 +46,7 @@ export class CurrentRead {
         const beganMs = performance.now();
         let read = await new LongRead(context, cell, ranges).run(signal, silenceMs);
         const tookMs = performance.now() - beganMs;
-        if (this.#isOvertaken(read) || this.#hasAged(read)) read = await this.#catchUp(read, signal);
+        if (this.#isOvertaken(read) || this.#hasAged(read)) read = await this.catchUp(read, signal);
         if (!this.#isOvertaken(read)) {
           context.memory.see(cell.subnet, read.stamp.height);
           return { ...read, isStale: read.isStale || this.#hasAged(read) };
@@ -65,7 +63,7 @@ export class CurrentRead {
 
   /** As `run`, but it first tries to show that an earlier read of the same ranges still holds. */
   async renew(earlier: CellRead, signal: AbortSignal): Promise<CellRead> {
-    const read = await this.#catchUp(earlier, signal);
+    const read = await this.catchUp(earlier, signal);
     if (read === earlier || this.#isOvertaken(read)) return this.run(signal);
     this.context.memory.see(this.cell.subnet, read.stamp.height);
     return read;
@@ -76,11 +74,11 @@ export class CurrentRead {
   }
 
   #hasAged({ stamp, isStale }: CellRead): boolean {
-    return !isStale && !this.context.freshness.isFresh(stamp, performance.now() - EXTRA_AGE_MS);
+    return !isStale && !this.context.freshness.isStillFresh(stamp);
   }
 
   /** The same entries at the newest height, if the cell's row shows that its store has not changed. Otherwise `read` itself. */
-  async #catchUp(read: CellRead, signal: AbortSignal): Promise<CellRead> {
+  async catchUp(read: CellRead, signal: AbortSignal): Promise<CellRead> {
     const { context, cell, ranges } = this;
     const { provenance } = read;
     if (!provenance || !areInStore(cell, ranges)) return read;

@@ -6,7 +6,8 @@
 //
 // **`fresh.window`.** A proof is *fresh* if its block time is at most 2 s before the estimate, taken when the
 // read was made or the update arrived. A fresh proof is accepted at once. An idle subnet certifies every
-// 1.5 s, so it passes.
+// 1.5 s, so it passes. An answer may then age on its way, so it is judged once more as it is given, and is
+// marked if it fails. An estimate that was asked for may be far ahead, so that goes by `fresh.clock` if it is less.
 //
 // **`fresh.sleep`.** Sleep may stop the monotonic clock. If it and the date drift over 1 s apart, the client
 // drops its estimates and its trusted time.
@@ -75,6 +76,13 @@ export class Freshness {
   /** Rule `fresh.window`. */
   isFresh(stamp: Stamp, atMs: number): boolean {
     return this.ageMs(stamp, atMs) <= this.ageMsMax;
+  }
+
+  /** The same for an answer that is about to be given. */
+  isStillFresh(stamp: Stamp): boolean {
+    const [{ subnet, timeUs }, nowMs] = [stamp, performance.now()];
+    const passedMs = this.canJudge(subnet) ? this.timeMs(subnet) : undefined;
+    return this.isFresh(stamp, nowMs) || (passedMs ?? Infinity) - timeUs / 1000 <= this.ageMsMax;
   }
 
   /** Rule `fresh.estimate`. A certified time has passed, whoever brought the certificate, so it can only raise the estimate. */

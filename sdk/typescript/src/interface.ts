@@ -126,6 +126,10 @@ function isSome(value: any): boolean {
   return typeof value === "object" && value !== null && "Some" in value && Object.keys(value).length === 1;
 }
 
+function isRecord(value: unknown): boolean {
+  return typeof value === "object" && value !== null && !Array.isArray(value) && !ArrayBuffer.isView(value);
+}
+
 /** Borsh. A value that does not fit its type is refused before anything is signed. */
 export function encode(type: Type, value: unknown): Uint8Array {
   checkRaw(type);
@@ -143,7 +147,7 @@ export function encodeLeading(type: Type, value: unknown): Uint8Array {
   const given = Object.entries(value).filter(([, member]) => member !== undefined);
   if ("tuple" in type && Array.isArray(value) && value.length === given.length)
     return value.length === 0 ? join() : encodeKey({ tuple: type.tuple.slice(0, value.length) }, value);
-  if (!("struct" in type)) return encodeKey(type, value);
+  if (!("struct" in type) || !isRecord(value)) return encodeKey(type, value);
   const struct = type.struct.slice(0, given.length);
   if (!given.every(([name]) => struct.some(([field]) => field === name)))
     throw new TypeError(`${given.map(([name]) => name)} are not the first fields of ${JSON.stringify(type)}`);
@@ -206,9 +210,13 @@ function write(type: Type, value: any, asKey: boolean): Uint8Array {
     expect(value !== undefined);
     return join([1], inner(type.option, isNullable(type.option) && isSome(value) ? value.Some : value));
   }
-  if ("struct" in type) return join(...type.struct.map(([name, field]) => inner(field, value?.[name])));
+  if ("struct" in type) {
+    // Text and lists have a `length` too.
+    expect(type.struct.length === 0 || isRecord(value));
+    return join(...type.struct.map(([name, field]) => inner(field, value[name])));
+  }
   if ("tuple" in type) {
-    expect(isUnit(type) || value?.length === type.tuple.length);
+    expect(isUnit(type) || (Array.isArray(value) && value.length === type.tuple.length));
     return join(...type.tuple.map((member, i) => inner(member, value[i])));
   }
   if ("enum" in type) {
@@ -222,7 +230,7 @@ function write(type: Type, value: any, asKey: boolean): Uint8Array {
   const [element, length] = "list" in type ? [type.list] : type.array;
   expect(element === "u8" ? value instanceof Uint8Array : Array.isArray(value));
   expect(length === undefined || value.length === length);
-  const elements = element === "u8" ? value : join(...value.map((each: unknown) => inner(element, each)));
+  const elements = element === "u8" ? value : join(...Array.from(value, (each) => inner(element, each)));
   if (length !== undefined) return elements;
   return asKey ? escaped(elements) : join(littleEndian(value.length, 4), elements);
 }

@@ -1,48 +1,16 @@
-// A read of several pages, which only the source of its first page can finish. Rule `paging.rival`.
-//
-// **`paging.rival`.** A source can send each page of a long read just in time, and refuse the last. So after
-// 2 s a *rival* read starts at another source, if `dials.budget` allows. If in 2 s it reads over twice as
-// much as the first, both go on. Otherwise it is dropped, and the next rival waits 2 s longer.
+// A read of several pages. Rule `paging.carry-on`: a new try goes on from the one that has come furthest, if the cell has not changed.
 
-import { jittered } from "./dials.ts";
-import { CursorExpired, Unanswered } from "./errors.ts";
-import { run } from "./hedging.ts";
 import type { CellId } from "./network.ts";
 import { areInStore, ifSameStore, PagedRead, withAncestry, withRow, type CellRead } from "./paging.ts";
-import { bytesOf, PageQuery, Query, RANGES_MAX, type Context } from "./reads.ts";
+import { RANGES_MAX, type Context } from "./reads.ts";
 import { provenanceIn, provenanceRange } from "./restores.ts";
-import type { Source } from "./sources.ts";
-import type { Waiter } from "./transport.ts";
+import { Rivals, type Pages } from "./rivals.ts";
 import type { Selection } from "./wire.ts";
 
-/** How long a read runs alone, and then how long each rival has to show that its source is faster. */
-const TRIAL_MS = 2000;
-const RESTART_MS = 200;
-
-/** One try at all the pages. */
-interface Attempt {
-  source?: Source;
-  /** The bytes that it has read since the last trial began. */
-  gained: number;
-  stop: AbortController;
-}
-
-/**
- * A liar can send each page just in time and refuse the last. So a rival read runs beside a long one, at each source in turn.
- * It is kept if it is over twice as fast. Otherwise the link may be what is slow, so the next rival waits longer.
- */
 export class LongRead {
-  readonly #attempts = new Set<Attempt>();
-  /** The sources that have had their turn. */
-  readonly #tried = new Set<Source>();
-  #timer?: ReturnType<typeof setTimeout>;
-  #pauseMs = 0;
-  #lastPageMs = performance.now();
-  /** Rule `paging.carry-on`. The read that has come furthest, even if it has been given up, and whether a new one may carry on from there. */
+  /** The read that has come furthest, even if it has been given up, and whether a new one may carry on from there. */
   #furthest?: PagedRead;
   #mayCarryOn: boolean;
-  #resolve!: (read: CellRead) => void;
-  #reject!: (error: unknown) => void;
 
   constructor(
     private readonly context: Context,
@@ -52,117 +20,31 @@ export class LongRead {
     this.#mayCarryOn = areInStore(cell, ranges);
   }
 
-  /** Fails with `Unanswered` when the signal fires, or when no page has come for `silenceMs`. */
-  async run(signal: AbortSignal, silenceMs?: number): Promise<CellRead> {
-    const { transport } = this.context;
-    const result = new Promise<CellRead>(
-      (resolve, reject) => ([this.#resolve, this.#reject] = [resolve, reject]),
-    );
-    const giveUp = () => this.#reject(new Unanswered(this.cell.subnet, "no source sent all the pages"));
-    // This keeps the attempts' connections open between their pages.
-    const waiter: Waiter = { onChange() {}, onRecovery() {} };
-    const watchdog = setInterval(() => {
-      if (performance.now() - this.#lastPageMs >= (silenceMs ?? Infinity)) giveUp();
-    }, TRIAL_MS);
-    transport.wait(waiter);
-    signal.addEventListener("abort", giveUp);
-    try {
-      if (signal.aborted) giveUp();
-      else this.#start();
-      this.#after(TRIAL_MS, () => this.#beginTrial());
-      return await result;
-    } finally {
-      signal.removeEventListener("abort", giveUp);
-      clearInterval(watchdog);
-      clearTimeout(this.#timer);
-      for (const attempt of this.#attempts) this.#stop(attempt);
-      transport.stopWaiting(waiter);
-    }
+  /** Fails as `Rivals.run` does. */
+  run(signal: AbortSignal, silenceMs?: number): Promise<CellRead> {
+    return new Rivals(this.context, this.cell.subnet, (pages) => this.#read(pages)).run(signal, silenceMs);
   }
 
-  #beginTrial(): void {
-    const older = [...this.#attempts];
-    for (const attempt of older) attempt.gained = 0;
-    const source = this.#nextSource();
-    const rival = source || older.length === 0 ? this.#start(source) : undefined;
-    this.#after(TRIAL_MS, () => {
-      const isNoFaster = (other: Attempt) => this.#attempts.has(other) && rival!.gained <= 2 * other.gained;
-      if (rival && this.#attempts.has(rival) && older.some(isNoFaster)) {
-        this.#stop(rival);
-        this.#pauseMs += TRIAL_MS;
-      }
-      this.#after(this.#pauseMs, () => this.#beginTrial());
-    });
-  }
-
-  /** One that has not had its turn, if it has a connection or may be dialled. Failing that, the turns begin again. */
-  #nextSource(): Source | undefined {
-    const [{ transport }, { subnet }] = [this.context, this.cell];
-    const next = () => {
-      for (const { source } of this.#attempts) if (source) this.#tried.add(source);
-      return transport.next(subnet, { hasHad: (source) => this.#tried.has(source) });
-    };
-    return next() ?? (this.#tried.clear(), next());
-  }
-
-  #start(source?: Source): Attempt {
-    const attempt: Attempt = { source, gained: 0, stop: new AbortController() };
-    if (source) this.#tried.add(source);
-    this.#attempts.add(attempt);
-    this.#read(attempt).then(this.#resolve, (error) => {
-      if (!this.#attempts.delete(attempt)) return;
-      if (!(error instanceof CursorExpired)) return this.#reject(error);
-      if (this.#attempts.size === 0) this.#after(jittered(RESTART_MS), () => this.#beginTrial());
-    });
-    return attempt;
-  }
-
-  async #read(attempt: Attempt): Promise<CellRead> {
-    const { context, cell, ranges } = this;
-    const page = async (query: Query | PageQuery) => {
-      const read = await run(query, attempt.stop.signal, () => query.unanswered());
-      [attempt.source, this.#lastPageMs] = [query.winner, performance.now()];
-      attempt.gained += bytesOf(read.pages);
-      this.#tried.add(query.winner!);
-      return read;
-    };
-    const firstPage = (asked: Selection[]) => {
-      const first = new Query(context, cell.subnet, asked, "Retained");
-      [first.first, first.isOneTry] = [attempt.source, true];
-      return page(first);
-    };
+  async #read(pages: Pages): Promise<CellRead> {
+    const { cell, ranges } = this;
     const earlier = this.#mayCarryOn ? this.#furthest?.progress : undefined;
     const rest = earlier && withAncestry(earlier, cell, earlier.remaining);
     let read: PagedRead | undefined;
     if (rest && rest.length <= RANGES_MAX) {
-      const first = ifSameStore(earlier, await firstPage(rest));
+      const first = ifSameStore(earlier, await pages.first(rest));
       if (first) read = new PagedRead(cell, ranges, first, earlier);
       else this.#mayCarryOn = false;
     }
-    read ??= new PagedRead(cell, ranges, await firstPage(withRow(cell, ranges)));
+    read ??= new PagedRead(cell, ranges, await pages.first(withRow(cell, ranges)));
     while (!read.isComplete) {
       if (read.entryCount >= (this.#furthest?.entryCount ?? 0)) this.#furthest = read;
       const { remaining, result } = read;
       // The first page may have no room for another range.
       const extra = result.provenance ? [] : [provenanceRange()];
-      const next = await page(
-        new PageQuery(context, cell.subnet, [...extra, ...remaining], result.stamp.height, attempt.source),
-      );
+      const next = await pages.later([...extra, ...remaining], result.stamp.height);
       read.add({ ...next, pages: next.pages.slice(extra.length) });
       result.provenance ??= provenanceIn(next.pages[0]);
     }
-    // A rival that has won takes the primary's place, so that the next read does not wait for the same source again.
-    if (this.#tried.size > 1) context.transport.sources.promote(attempt.source!, cell.subnet);
     return read.result;
-  }
-
-  #stop(attempt: Attempt): void {
-    this.#attempts.delete(attempt);
-    attempt.stop.abort();
-  }
-
-  #after(ms: number, step: () => void): void {
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(step, ms);
   }
 }

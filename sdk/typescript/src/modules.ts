@@ -13,7 +13,7 @@ export class Modules {
   static readonly #ofClients = new WeakMap<Client, Modules>();
   readonly #interfaces = new Map<string, Declaration[]>();
   readonly #fetching = new Map<string, Promise<void>>();
-  /** For each interface that is said to be current, the module that it was given with, or else the first that was seen through it. */
+  /** For each interface, the module that it was given with. For an undescribed one, that is the first that was seen through it. */
   readonly #vouchedFor = new WeakMap<Declaration[], string>();
   /** By cell. */
   readonly #newest = new Map<string, Pick<CellRead, "module" | "stamp">>();
@@ -30,9 +30,9 @@ export class Modules {
     this.#vouchedFor.set(current, toHex(module));
   }
 
-  /** Notes what a read has shown. `current` is the reader's interface, if that is said to be current. */
-  note(cell: CellId, { module, stamp }: CellRead, current?: Declaration[]): void {
-    if (current && !this.#vouchedFor.has(current)) this.vouch(current, module);
+  /** Notes what a read has shown. `undescribed` is the reader's interface, if the module has none to compare it with. */
+  note(cell: CellId, { module, stamp }: CellRead, undescribed?: Declaration[]): void {
+    if (undescribed && !this.#vouchedFor.has(undescribed)) this.vouch(undescribed, module);
     if (stamp.height >= (this.#newest.get(cellName(cell))?.stamp.height ?? 0))
       this.#newest.set(cellName(cell), { module, stamp });
   }

@@ -284,7 +284,7 @@ export class Query extends FreshRequest<Read> {
     if (!read.isStale) this.prefer(source);
     this.winner = source;
     if (this.at === "Retained") this.context.keepers.note(read.stamp, source);
-    this.finish(read);
+    this.finish({ ...read, isStale: read.isStale || !this.context.freshness.isStillFresh(read.stamp) });
   }
 }
 

@@ -6,6 +6,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { after } from "node:test";
+import { blake3 } from "@noble/hashes/blake3.js";
 import { Cell, interfaceOf, parseCell, urlOf, type Client, type NetworkFile } from "../src/index.ts";
 import { ROOT, TESS } from "./places.ts";
 
@@ -41,7 +42,8 @@ export async function deploy(example: string, { isCurrent = true } = {}): Promis
   const height = await newestHeight();
   return (client) => {
     client.see(0, height);
-    return new Cell(client, parseCell(cell), interfaceOf(readFileSync(module)), { isCurrent });
+    const wasm = readFileSync(module);
+    return new Cell(client, parseCell(cell), interfaceOf(wasm), isCurrent ? { module: blake3(wasm) } : {});
   };
 }
 

@@ -290,3 +290,27 @@ test("a discarded call is not sent again, and its nonce is not taken if it has b
 
   assert.deepEqual(nonces, [1]);
 });
+
+// Bug 4049.
+test("calls that wait for one subnet take no room from those to another", async (t) => {
+  const { network, close } = await gateways(() => {});
+  const stop = new AbortController();
+  t.after(() => (stop.abort(), close()));
+  const client = new Client(
+    { ...network, subnets: [network.subnets[0], network.subnets[0]] },
+    { isNewKey: true },
+  );
+  const call = (subnet: number, number: number) =>
+    void client.call({ ...CELL, subnet, number }, "add", NOTHING, stop).catch(() => {});
+  const signedFor = async (subnet: number, count: number) => {
+    const signal = AbortSignal.timeout(25_000);
+    while (client.stored().filter(({ cell }) => cell.subnet === subnet).length < count)
+      await sleep(20, undefined, { signal });
+  };
+  for (let i = 0; i < 280; i++) call(1, 1 + (i % 8));
+  await signedFor(1, 256);
+
+  for (let i = 0; i < 10; i++) call(0, 1);
+
+  await signedFor(0, 10);
+});

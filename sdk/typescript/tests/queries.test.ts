@@ -3,7 +3,7 @@ import { before, test } from "node:test";
 import { Cell, Client, InterfaceChanged, keys, only, Reader, type Declaration } from "../src/index.ts";
 import { query, watchQuery } from "../src/query/index.ts";
 import { deploy, network, patient } from "./network.ts";
-import { behindRelays, recorded, type Behaviour } from "./relays.ts";
+import { behindRelays, recorded, rejectReads, type Behaviour } from "./relays.ts";
 
 const client = new Client(network);
 let listings: Cell;
@@ -178,4 +178,156 @@ test("a gateway that lies from any request on changes no answer, and is caught",
       relays.client.disconnect();
       if (honestReads === 0) assert.notDeepEqual(relays.troubles, [], name);
     }
+});
+
+/** Each row leads to a lower one, so no guess finds it. */
+async function chain(): Promise<Cell> {
+  const cell = (await deploy("../testing/cells/listings"))(client);
+  await cell.call("link", { rows: Array.from({ length: 300 }, (_, row) => [row + 1, row]) }, patient());
+  return cell;
+}
+
+async function throughRelays({ id, declarations }: Cell) {
+  const relays = await behindRelays({ trustedTimeMs: Date.now() });
+  relays.client.see(0, client.seen(0));
+  return { relays, cell: new Cell(relays.client, id, declarations) };
+}
+
+const isLaterPage = (message: Uint8Array) => message[4] === 5 && message[11] === 2;
+const holdsPages =
+  (ms: number): Behaviour =>
+  (message, { forward }) =>
+    isLaterPage(message) ? void setTimeout(forward, ms, message) : forward(message);
+
+// Bugs 4014 and 4052.
+test("a query outlasts lost heights, and a gateway that refuses or holds its pages", async () => {
+  const [rows, args] = [await chain(), { reads: [{ Follow: [300, 180] }] }];
+  const expected = verdict(await rows.call("digest", args, patient()));
+  const refusesPages: Behaviour = (message, link) =>
+    isLaterPage(message) ? rejectReads(message, link) : link.forward(message);
+  let [pages, lost] = [0, new Set<string>()];
+  const losesHeights: Behaviour = (message, link) => {
+    const height = message.subarray(12, 20).join();
+    if (isLaterPage(message) && ++pages % 170 === 0) lost.add(height);
+    (lost.has(height) ? refusesPages : link.forward)(message, link);
+  };
+
+  for (const [who, how] of [
+    ["all", losesHeights],
+    ["betray", refusesPages],
+    ["betray", holdsPages(700)],
+  ] as const) {
+    const { relays, cell } = await throughRelays(rows);
+    relays[who](how);
+    assert.deepEqual(
+      verdict(await query(cell, "digest", args, { signal: AbortSignal.timeout(60_000) })),
+      expected,
+    );
+    relays.client.disconnect();
+  }
+  assert.notEqual(lost.size, 0);
+});
+
+// Bug 4014.
+test("a query of too many rounds has no verdict", async () => {
+  const asked = query(await chain(), "digest", { reads: [{ Follow: [300, 255] }] }, patient());
+  await assert.rejects(asked, /RangeError: .* Send it as a call/);
+});
+
+// Bug 4028.
+test("a slow query is stale if its cell has changed, and is otherwise of a newer height", async () => {
+  const [rows, args] = [await chain(), { reads: [{ Follow: [300, 22] }] }];
+  const { relays, cell } = await throughRelays(rows);
+  relays.all(holdsPages(250));
+  let isBusy = true;
+  const writes = (async () => {
+    while (isBusy) await rows.call("link", { rows: [[1000, 0]] }, patient());
+  })();
+
+  const busy = await query(cell, "digest", args, patient()).finally(() => (isBusy = false));
+  await writes;
+  relays.client.see(0, client.seen(0));
+  const askedMs = Date.now();
+  const quiet = await query(cell, "digest", { reads: [{ Follow: [200, 22] }] }, patient());
+  relays.client.disconnect();
+
+  assert.ok(busy.isStale);
+  assert.ok(quiet.stamp.timeUs / 1000 > askedMs + 2000);
+});
+
+// Bug 4013. The map has 96 MB.
+test("only the rows that a query needs count towards its limit", async () => {
+  const [cell, ROWS] = [(await deploy("../testing/cells/listings"))(client), 12_000];
+  const upTo = (count: number) => [...Array(count).keys()];
+  const long = () => ({ signal: AbortSignal.timeout(240_000) });
+  const fill = (it: number) =>
+    cell.call("fill", { from: 60 * it, to: 60 * it + 60, padding_bytes: 8000 }, long());
+  await Promise.all(upTo(ROWS / 60).map(fill));
+  const other = (row: number) => (Math.imul(row, 2_654_435_761) >>> 0) % (row - (row % 60) + 60);
+  const walk = (count: number) => ({ Walk: { from: 0, to: ROWS, count, is_backwards: false, joins: false } });
+  const scattered = upTo(3000).map((it) => (it * 7919) % ROWS);
+  const ask = async (reads: unknown[]) => verdict(await query(cell, "digest", { reads }, long()));
+
+  const { reply, refusal } = await ask([walk(2500), ...scattered.map((row) => ({ Get: row }))]);
+
+  const numbers = [...upTo(2500).flatMap((row) => [row, other(row)]), ...scattered.map(other)];
+  const digest = numbers.reduce((sum, it) => BigInt.asUintN(64, (sum ^ BigInt(it)) * 0x100_0000_01b3n), 1n);
+  assert.equal(BigInt(reply ?? refusal), digest);
+  assert.equal((await ask([walk(8400)])).failure, "OverQuota");
+});
+
+// Bug 4075.
+test("many queries at once make one instance at a time", async (t) => {
+  const { instantiate } = WebAssembly;
+  let [alive, most] = [0, 0];
+  await query(listings, "digest", { reads: [] }, patient());
+  t.mock.method(WebAssembly, "instantiate", (module: WebAssembly.Module, imports: WebAssembly.Imports) => {
+    most = Math.max(most, ++alive);
+    return instantiate(module, imports).finally(() => alive--);
+  });
+
+  const ask = (_: unknown, row: number) => query(listings, "digest", { reads: [{ Get: row }] }, patient());
+  await Promise.all(Array.from({ length: 50 }, ask));
+
+  assert.equal(most, 1);
+});
+
+// Bug 4028.
+test("a read whose answer was held up on its way is marked as stale", async () => {
+  const { relays, cell } = await throughRelays(listings);
+  relays.all(async (message, { forward, respond, askAside }) => {
+    if (message[4] !== 5) return forward(message);
+    setTimeout(respond, 3500, ((await askAside(message)) as Uint8Array).subarray(4));
+  });
+
+  const { isStale } = await cell.read([], patient());
+  relays.client.disconnect();
+
+  assert.ok(isStale);
+});
+
+// Bug 4076.
+test("a watch beyond what a gateway takes is refused, until another has ended", async () => {
+  const { relays, cell } = await throughRelays(listings);
+  const stops = Array.from({ length: 65 }, () => new AbortController());
+  const watch = (row: number) => cell.watch([cell.entry("rows", row)], stops[row]).next();
+  await Promise.all([...Array(64).keys()].map(watch));
+
+  await assert.rejects(watch(64), /at most 64 watches/);
+  stops[0].abort();
+  assert.equal((await watch(64)).done, false);
+
+  stops.forEach((stop) => stop.abort());
+  relays.client.disconnect();
+});
+
+// Bug 4030.
+test("it calls too deep at the very depth at which a call does", async () => {
+  let [fits, isTooDeep] = [1, 4096];
+  while (fits + 1 < isTooDeep) {
+    const depth = (fits + isTooDeep) >> 1;
+    if ((await compare("trick", { trick: { Descend: depth } })).kind === "failed") isTooDeep = depth;
+    else fits = depth;
+  }
+  assert.ok(fits > 1000 && isTooDeep < 4096, `${fits}`);
 });

@@ -346,3 +346,22 @@ test("a call stays in the store while its outcome is being decoded", async () =>
   await assert.rejects(again[0], { name: "Undecoded" });
   assert.deepEqual(client.resume(patient()), []);
 });
+
+// Bug 4009.
+test("a proof from before an upgrade is not read with the new types, though those are current", async () => {
+  const { counter, upgrade, count } = await counterOf(new Client(network));
+  const cached = await counter.prove(count, patient());
+  upgrade(otherNames);
+  const upgraded = counter.client.seen(0);
+  const types = interfaceOf(Buffer.from(otherNames(""), "latin1"));
+  const pageOf = (declarations: typeof types) =>
+    new Cell(new Client(network, { trustedTimeMs: Date.now() }), counter.id, declarations, {
+      isCurrent: true,
+    });
+
+  const page = pageOf(types);
+  const { stamp } = await page.readRelayed([page.value("count")], cached);
+
+  assert.ok(stamp.height >= upgraded);
+  await assert.rejects(pageOf(interfaceOf(wasm)).read(count, patient()), { name: "InterfaceChanged" });
+});

@@ -3,7 +3,7 @@
 
 import { toHex } from "../bytes.ts";
 import { endsWithin, type Cell, type Shape } from "../cell.ts";
-import type { WaitOptions, WatchOptions } from "../client.ts";
+import type { Client, WaitOptions, WatchOptions } from "../client.ts";
 import { Unanswered } from "../errors.ts";
 import { decode, encode, type Method } from "../interface.ts";
 import type { CellRead } from "../paging.ts";
@@ -13,7 +13,10 @@ import type { Verdict } from "../wire.ts";
 import { VALUE_BYTES_MAX } from "./program.ts";
 import { Querier, type Ended, type Typed } from "./querier.ts";
 import type { Wanted } from "./rows.ts";
-import { fitIn, selectionsOf, Snapshot, STALE_AFTER_MS } from "./snapshot.ts";
+import { fitIn, selectionsOf, Snapshot } from "./snapshot.ts";
+
+/** Rule `fresh.silence`. */
+const STALE_AFTER_MS = 5000;
 
 type Name<S extends Shape> = keyof S["calls"] & string;
 
@@ -37,7 +40,7 @@ export async function query<S extends Shape, M extends Name<S>>(
 ): Promise<Answer<S, M>> {
   const asked = typed(cell, method, args);
   const ended = await Querier.of(cell.client).ask(asked, { signal });
-  return decoded(asked, ended, ended.snapshot.isStale);
+  return decoded(asked, ended, isStale(cell.client, ended));
 }
 
 /** As `query`, now and whenever the verdict changes, until the signal fires. It also runs every 2 s, since it may read the time. */
@@ -92,7 +95,7 @@ async function* runs<S extends Shape>(
   const toWatch = ({ snapshot: { rows } }: Ended): Wanted[] => (fitIn(1, rows.used) ? rows.used : []);
 
   let last = await querier.ask(asked, options);
-  yield [last, last.snapshot.isStale];
+  yield [last, isStale(client, last)];
   while (!options.signal?.aborted) {
     const wanted = toWatch(last);
     const ranges = selectionsOf(asked.cell, wanted);
@@ -110,12 +113,17 @@ async function* runs<S extends Shape>(
         const ended = await next;
         if (options.signal?.aborted) return;
         last = ended ?? last;
-        yield [last, !ended || ended.snapshot.isStale];
+        yield [last, !ended || isStale(client, ended)];
       }
     } finally {
       void updates.return(undefined);
     }
   }
+}
+
+/** Rule `fresh.window`, as the answer is given. */
+function isStale(client: Client, { snapshot }: Ended): boolean {
+  return snapshot.read.isStale || snapshot.hasAged(client);
 }
 
 function typed<S extends Shape>(

@@ -6,8 +6,10 @@ import { join, littleEndian } from "../bytes.ts";
 import { interfaceOf, queriesOf, type Declaration } from "../interface.ts";
 import type { CellId } from "../network.ts";
 import type { Failed, Verdict } from "../wire.ts";
-import { FUEL, MEMORY, metered } from "./metering.ts";
+import { STACK_BYTES } from "./frames.ts";
+import { FUEL, MEMORY, metered, STACK } from "./metering.ts";
 import type { Rows } from "./rows.ts";
+import { Turns } from "./turns.ts";
 
 /** For its instructions, and as much again for its host calls. Those cost about what a replica charges. */
 const FUEL_MAX = 4e9;
@@ -16,6 +18,9 @@ const [KEY_BYTES_MAX, TEXT_BYTES_MAX, PAGE_BYTES] = [256, 512, 65_536];
 /** Of arguments, and of a reply. */
 export const VALUE_BYTES_MAX = 16_384;
 const OUT_OF_GAS: Failed = { kind: "failed", failure: "OutOfGas" };
+const TOO_MANY_ROWS: Failed = { kind: "failed", failure: "OverQuota", detail: "the query reads over 64 MiB" };
+/** A browser has room for only about a hundred instances, and a run has the thread to itself anyway. */
+const instances = new Turns(1);
 
 export interface Query {
   cell: CellId;
@@ -45,9 +50,15 @@ export class Program {
 
   /** The verdict that a call would get in that state, unless `rows.missed` then has what is lacking. */
   async run(query: Query, at: Circumstances, rows: Rows): Promise<Verdict | undefined> {
+    const endTurn = await instances.take();
+    return this.#run(query, at, rows).finally(endTurn);
+  }
+
+  async #run(query: Query, at: Circumstances, rows: Rows): Promise<Verdict | undefined> {
     const host = new Host(rows);
     const { exports } = await WebAssembly.instantiate(this.module, { tess: host.imports(this.module) });
-    const fuel = exports[FUEL] as WebAssembly.Global;
+    const [fuel, stack] = [exports[FUEL], exports[STACK]] as WebAssembly.Global[];
+    stack.value = BigInt(STACK_BYTES);
     [host.memory, fuel.value] = [exports[MEMORY] as WebAssembly.Memory, BigInt(FUEL_MAX)];
     rows.beginRun();
     let verdict: Verdict;
@@ -56,11 +67,11 @@ export class Program {
       const place = (exports[`call:${query.method}`] as () => bigint)();
       verdict = verdictOf(host.bytes(Number(place >> 32n), Number(BigInt.asUintN(32, place))));
     } catch (error) {
-      const detail = (error as Error).message;
+      const detail = stack.value < 0n ? "it called too deep" : (error as Error).message;
       verdict =
         fuel.value < 0n || host.fuel < 0 ? OUT_OF_GAS : { kind: "failed", failure: "Trapped", detail };
     }
-    return rows.missed.length > 0 ? undefined : verdict;
+    return rows.missed.length > 0 ? undefined : rows.needsTooMuch ? TOO_MANY_ROWS : verdict;
   }
 }
 
@@ -143,7 +154,7 @@ class Host {
   /** Ends a read. What it found is written only if it fits. */
   #receive(out: number, room: number, value?: Uint8Array, key?: Uint8Array): void {
     const length = (value?.length ?? 0) + (key?.length ?? 0);
-    this.#pay(this.rows.hasGuessedEnough ? Infinity : READ_FUEL + length);
+    this.#pay(this.rows.hasGuessedEnough || this.rows.needsTooMuch ? Infinity : READ_FUEL + length);
     if (!value || length > room >>> 0) return;
     const place = this.bytes(out, length);
     place.set(value);

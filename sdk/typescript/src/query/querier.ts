@@ -2,19 +2,27 @@
 
 import { compare, toHex } from "../bytes.ts";
 import type { Client, WaitOptions } from "../client.ts";
-import { CursorExpired, InterfaceChanged, Unanswered } from "../errors.ts";
+import { CursorExpired, InterfaceChanged } from "../errors.ts";
 import type { Method } from "../interface.ts";
 import { readModule } from "../module-rows.ts";
 import { isKept } from "../modules.ts";
 import { cellName } from "../network.ts";
+import type { Stamp } from "../proof.ts";
+import { provenanceIn, provenanceRange } from "../restores.ts";
+import type { Pages } from "../rivals.ts";
 import type { Verdict } from "../wire.ts";
 import { Program, type Query } from "./program.ts";
 import { Rows, type Wanted } from "./rows.ts";
-import { ROW_BYTES_MAX, Snapshot } from "./snapshot.ts";
+import { Fetcher, fitIn, REQUESTS_AT_ONCE, Snapshot } from "./snapshot.ts";
+import { Turns } from "./turns.ts";
 
 /** So many times all rows are read afresh at the newest height, which needs no wait for one to be retained. */
 const FRESH_ROUNDS_MAX = 4;
-const [ROUNDS_MAX, PROGRAMS_MAX, REMEMBERED_MAX] = [200, 32, 1024];
+/** At one height. */
+const ROUNDS_MAX = 200;
+/** How many queries may hold more than a few MiB of rows at once. */
+const LARGE_QUERIES_MAX = 4;
+const [PROGRAMS_MAX, REMEMBERED_MAX] = [32, 1024];
 
 /** A query, and its method as the application knows it. */
 export type Typed = Query & { declared: Method };
@@ -31,6 +39,7 @@ export class Querier {
   readonly #programs = new Map<string, Program>();
   readonly #ofCells = new Map<string, Program>();
   readonly #used = new Map<string, Wanted[]>();
+  readonly #large = new Turns(LARGE_QUERIES_MAX);
 
   private constructor(private readonly client: Client) {}
 
@@ -41,35 +50,84 @@ export class Querier {
 
   async ask(query: Typed, options: WaitOptions): Promise<Ended> {
     const name = `${cellName(query.cell)} ${query.method} ${toHex(query.args)}`;
-    let wanted = this.#used.get(name) ?? (await this.#guess(query));
-    let [retained, mustRetain]: [Snapshot | undefined, boolean] = [undefined, false];
-    for (let round = 1; round <= ROUNDS_MAX; round++) {
-      let snapshot: Snapshot;
+    const ended = await this.#ask(query, this.#used.get(name) ?? (await this.#guess(query)), options);
+    remember(this.#used, REMEMBERED_MAX, name, ended.snapshot.rows.used);
+    return ended;
+  }
+
+  async #ask(query: Typed, wanted: Wanted[], options: WaitOptions): Promise<Ended> {
+    const { client } = this;
+    for (let round = 1; round <= FRESH_ROUNDS_MAX && fitIn(REQUESTS_AT_ONCE, wanted); round++) {
+      let [snapshot, unread]: [Snapshot?, Wanted[]?] = [];
       try {
-        snapshot = await (retained?.extend(this.client, wanted, options) ??
-          Snapshot.take(this.client, query.cell, wanted, mustRetain, options));
+        [snapshot, unread] = await Snapshot.newest(client, query.cell, wanted, options);
       } catch (error) {
-        if (!(error instanceof CursorExpired)) throw error;
-        [retained, mustRetain] = [undefined, true];
-        continue;
+        if (error instanceof CursorExpired) break;
+        throw error;
       }
-      const { rows } = snapshot;
-      let verdict = await this.run(query, snapshot, options);
-      if (rows.bytes > ROW_BYTES_MAX) verdict ??= overQuota("reads over 64 MiB");
-      if (round === ROUNDS_MAX) verdict ??= overQuota("has too many reads that each depend on the last");
-      if (verdict) {
-        remember(this.#used, REMEMBERED_MAX, name, rows.used);
-        return { verdict, snapshot };
-      }
-      retained = snapshot.isRetained && rows.missed.length > 0 ? snapshot : undefined;
-      mustRetain = round >= FRESH_ROUNDS_MAX || snapshot.isCutShort;
+      const verdict = await this.run(query, snapshot, options);
+      if (verdict && !snapshot.hasAged(client)) return { verdict, snapshot };
       // A range is kept whole, since the run may have stopped early in it.
-      const used = retained ? [] : rows.used;
+      const { used, missed } = snapshot.rows;
       const isUsed = ({ start, end }: Wanted) =>
         used.some((it) => compare(it.start, end) < 0 && compare(start, it.end) < 0);
-      wanted = [...wanted.filter(isUsed), ...rows.missed];
+      wanted = [...wanted.filter(isUsed), ...missed];
+      if (unread.length > 0) break;
     }
-    throw new Unanswered(query.cell.subnet, "no source keeps a height for long enough");
+    // After a lost height the query goes on from the rows that it has found. A rival does not, or it would seem the faster.
+    const found = { wanted };
+    const work = (pages: Pages) =>
+      this.#atOneHeight(query, pages, pages.isRival ? { wanted } : found, options);
+    return client.withPages(query.cell.subnet, work, options);
+  }
+
+  /** If the height is lost, `found` is left with the rows that the query has come to. */
+  async #atOneHeight(
+    query: Typed,
+    pages: Pages,
+    found: { wanted: Wanted[] },
+    options: WaitOptions,
+  ): Promise<Ended & { stamp: Stamp }> {
+    const fetcher = new Fetcher(pages, this.#large);
+    try {
+      const snapshot = await fetcher.take(query.cell, found.wanted);
+      const { rows, read } = snapshot;
+      for (let round = 1; round <= ROUNDS_MAX; round++) {
+        let verdict = await this.run(query, snapshot, options);
+        if (verdict && snapshot.hasAged(this.client))
+          verdict = (await this.#carryOn(query, pages, snapshot, options)) ?? verdict;
+        if (verdict) return { verdict, snapshot, stamp: snapshot.read.stamp };
+        if (rows.missed.length === 0) throw new CursorExpired(read.stamp.height);
+        found.wanted = [...rows.used, ...rows.missed];
+        rows.makeRoom();
+        await fetcher.extend(snapshot, rows.missed);
+      }
+    } finally {
+      fetcher.close();
+    }
+    // It is no verdict, since the count of rounds depends on the client's guesses.
+    throw new RangeError(
+      `the query has over ${ROUNDS_MAX} reads that each depend on the last, so it has no answer. Send it as a call`,
+    );
+  }
+
+  /** Moves the snapshot to the newest height if its cell has not changed, and gives the verdict there, since the query may read the time. */
+  async #carryOn(
+    query: Typed,
+    pages: Pages,
+    snapshot: Snapshot,
+    options: WaitOptions,
+  ): Promise<Verdict | undefined> {
+    const then = snapshot.read;
+    // The verdict is true at its own height, even if that is no longer kept.
+    const shown = await pages
+      .later([provenanceRange()], then.stamp.height)
+      .catch((error) => (error instanceof CursorExpired ? undefined : Promise.reject(error)));
+    const earlier = { ...then, provenance: shown && provenanceIn(shown.pages[0]) };
+    snapshot.read = await this.client.carryOn(query.cell, earlier, options);
+    const verdict = snapshot.read === earlier ? undefined : await this.run(query, snapshot, options);
+    if (!verdict) snapshot.read = then;
+    return verdict;
   }
 
   /** There is no verdict if rows are lacking, or the module has been deleted since they were read. */
@@ -97,10 +155,6 @@ export class Querier {
 
 function has({ queries, declarations }: Program, { method, declared }: Typed): boolean {
   return queries.includes(method) && declarations.some((theirs) => isKept(declared, theirs));
-}
-
-function overQuota(what: string): Verdict {
-  return { kind: "failed", failure: "OverQuota", detail: `the query ${what}` };
 }
 
 /** A table that is full begins again. */

@@ -5,6 +5,8 @@ import { compare, equal } from "../bytes.ts";
 import { under } from "../keys.ts";
 import type { Entry, KeyRange } from "../witness.ts";
 
+/** Of the keys and values that a query may need. */
+export const ROW_BYTES_MAX = 64 * 2 ** 20;
 const [GUESSES_MAX, FIRST_ROWS, GROWTH] = [256, 64, 8];
 const SLASH = 0x2f;
 
@@ -13,16 +15,25 @@ export type Directed = KeyRange & { reverse: boolean };
 /** A range to fetch. One page of it will do, once that has `least` rows. */
 export type Wanted = Directed & { limit: number; least: number };
 
-/** All the rows of a range, and the least range that has all that this run has learned of them. */
-type Segment = KeyRange & { rows: Entry[]; used?: Directed };
+/** All the rows of a range. */
+interface Segment extends KeyRange {
+  rows: Entry[];
+  /** The least range that has all that this run has learned of them. */
+  used?: Directed;
+  /** Whether this run has needed each *slot*: the gap before the first row, that row, the next gap, and so on. */
+  needed: Uint8Array;
+}
 
 export class Rows {
   /** Of the keys and values. */
   bytes = 0;
   missed: Wanted[] = [];
   #guesses = 0;
+  #neededBytes = 0;
+  /** Whether rows have been dropped. Guesses have then been wasteful, so only a walk is given more than it lacks. */
+  #hasDropped = false;
   /** In order, and without overlaps. */
-  readonly #segments: Segment[] = [];
+  #segments: Segment[] = [];
   /** Where this run has last found a row. */
   #cursor?: { segment: Segment; at: number };
 
@@ -38,10 +49,17 @@ export class Rows {
         const piece = { start, end: next ? min(next.start, end) : end };
         const rows = all.slice(...indices(all, piece));
         for (const { key, value } of rows) this.bytes += key.length + value.length;
-        this.#segments.splice(at, 0, { ...piece, rows });
+        this.#segments.splice(at, 0, segmentOf(piece, rows));
       }
       start = this.#segments[at].end;
     }
+  }
+
+  /** If it holds more than a query may need, this drops all that the last run has not needed, and forgets what that has used. */
+  makeRoom(): void {
+    if (this.bytes <= ROW_BYTES_MAX) return;
+    this.#segments = this.#segments.flatMap(neededParts);
+    [this.bytes, this.#hasDropped, this.#cursor] = [this.#neededBytes, true, undefined];
   }
 
   /** What the last run has used, with room for that to have grown by another height. */
@@ -67,9 +85,16 @@ export class Rows {
     return this.#guesses >= GUESSES_MAX;
   }
 
+  get needsTooMuch(): boolean {
+    return this.#neededBytes > ROW_BYTES_MAX;
+  }
+
   beginRun(): void {
-    for (const segment of this.#segments) segment.used = undefined;
-    [this.missed, this.#guesses, this.#cursor] = [[], 0, undefined];
+    for (const segment of this.#segments) {
+      segment.used = undefined;
+      segment.needed.fill(0);
+    }
+    [this.missed, this.#guesses, this.#neededBytes, this.#cursor] = [[], 0, 0, undefined];
   }
 
   /** The guess for a map's row is any other of that map. */
@@ -87,7 +112,13 @@ export class Rows {
 
   /** The guess is that the range has no more rows. */
   seek(start: Uint8Array, end: Uint8Array, reverse: boolean): Entry | undefined {
-    return this.#step(start, end, reverse) ?? this.#search(start.slice(), end.slice(), reverse);
+    const row = this.#step(start, end, reverse) ?? this.#search(start.slice(), end.slice(), reverse);
+    if (row && this.#guesses === 0) {
+      const [{ needed }, slot] = [this.#cursor!.segment, 2 * this.#cursor!.at + 1];
+      if (!needed[slot]) this.#neededBytes += row.key.length + row.value.length;
+      needed[slot] = needed[reverse ? slot + 1 : slot - 1] = 1;
+    }
+    return row;
   }
 
   /** The last row found or the one beside it, if that is the range's first. So a walk needs no search. */
@@ -128,6 +159,7 @@ export class Rows {
         this.#cursor = { segment, at: reverse ? at - 1 : at };
         return found;
       }
+      if (this.#guesses === 0) segment.needed[2 * at] = 1;
       [start, end] = reverse ? [start, seen.start] : [seen.end, end];
     }
     return undefined;
@@ -138,7 +170,9 @@ export class Rows {
     this.#guesses++;
     const map = mapOf(start);
     let used = 0;
-    if (map && !this.missed.some((it) => equal(it.start.subarray(0, map.start.length), map.start))) {
+    const isNew = map && !this.missed.some((it) => equal(it.start.subarray(0, map.start.length), map.start));
+    const adjoins = (it: Segment) => (reverse ? equal(it.start, end) : equal(it.end, start));
+    if (isNew && (!this.#hasDropped || this.#segmentsIn(map).some(adjoins))) {
       for (const segment of this.#segmentsIn(map)) used += segment.used ? Math.max(usedRows(segment), 1) : 0;
       if (used > 0) [start, end] = reverse ? [map.start, end] : [start, max(end, map.end)];
     }
@@ -160,6 +194,29 @@ export function justAfter(key: Uint8Array): Uint8Array {
   const next = new Uint8Array(key.length + 1);
   next.set(key);
   return next;
+}
+
+function segmentOf(range: KeyRange, rows: Entry[]): Segment {
+  return { ...range, rows, needed: new Uint8Array(2 * rows.length + 1) };
+}
+
+function neededParts(segment: Segment): Segment[] {
+  const { start, end, rows, needed } = segment;
+  if (!needed.includes(0)) return [segment];
+  const startOf = (slot: number) => {
+    if (slot === 0 || slot === needed.length) return (slot === 0 ? start : end).slice();
+    return slot % 2 ? rows[slot >> 1].key.slice() : justAfter(rows[slot / 2 - 1].key);
+  };
+  // They are copied, so that they do not keep their proofs in memory.
+  const copy = ({ key, value }: Entry) => ({ key: new Uint8Array(key), value: new Uint8Array(value) });
+  const parts: Segment[] = [];
+  for (let first = needed.indexOf(1), past; first >= 0; first = needed.indexOf(1, past)) {
+    for (past = first; needed[past];) past++;
+    const range = { start: startOf(first), end: startOf(past) };
+    if (compare(range.start, range.end) < 0)
+      parts.push(segmentOf(range, rows.slice(first >> 1, past >> 1).map(copy)));
+  }
+  return parts;
 }
 
 function mapOf(key: Uint8Array): KeyRange | undefined {

@@ -7,16 +7,20 @@ import type { CellId } from "../network.ts";
 import { PagedRead, withRow, type CellRead } from "../paging.ts";
 import { areOfOtherChains } from "../proof.ts";
 import { RANGES_MAX, type Read } from "../reads.ts";
+import type { Pages } from "../rivals.ts";
 import type { Selection } from "../wire.ts";
 import type { Entry, Page } from "../witness.ts";
-import { justAfter, Rows, type Wanted } from "./rows.ts";
+import { justAfter, ROW_BYTES_MAX, Rows, type Wanted } from "./rows.ts";
+import type { Turns } from "./turns.ts";
 import { walk, type Fetch } from "./walk.ts";
 
-export const ROW_BYTES_MAX = 64 * 2 ** 20;
-export const STALE_AFTER_MS = 5000;
+/** No more is fetched on a guess. It leaves room beside all that a query may need. */
+const HELD_BYTES_MAX = ROW_BYTES_MAX + 16 * 2 ** 20;
+/** A snapshot that holds more needs one of the querier's few turns. */
+const SMALL_BYTES_MAX = 2 * 2 ** 20;
 /** One range of a request is left for the cell's row. */
 const REQUEST_RANGES_MAX = RANGES_MAX - 1;
-const REQUESTS_AT_ONCE = 8;
+export const REQUESTS_AT_ONCE = 8;
 /** More rows than this seldom fit in one page. */
 const PAGE_ROWS_MAX = 2000;
 const STORE_PREFIX_BYTES = 8;
@@ -24,66 +28,33 @@ const STORE_PREFIX_BYTES = 8;
 /** The rows of one cell that have been proven at one height. */
 export class Snapshot {
   readonly rows = new Rows();
-  /** Whether a source keeps the height, so that more can be fetched. */
-  isRetained = false;
-  /** Whether some range needs another page. */
-  isCutShort = false;
-  readonly #madeMs = performance.now();
 
   constructor(
-    private readonly cell: CellId,
-    readonly read: CellRead,
+    readonly cell: CellId,
+    public read: CellRead,
   ) {}
 
-  /** Requests that are sent together mostly get one height. If they do not, it fails with `CursorExpired`. */
-  static async take(
+  /** From the answers to `withRow` of these ranges. Returns it with what is left of those that have too few rows. */
+  static of(cell: CellId, asked: Wanted[], reads: Read[]): [Snapshot, Wanted[]] {
+    const snapshot = new Snapshot(cell, new PagedRead(cell, [], reads[0]).result);
+    return [snapshot, snapshot.add(asked, snapshot.pagesOf(reads).slice(1))];
+  }
+
+  /** As `of`, at the newest height. Requests that are sent together mostly get one. If they do not, it fails with `CursorExpired`. */
+  static async newest(
     client: Client,
     cell: CellId,
     wanted: Wanted[],
-    mustRetain: boolean,
     { signal }: WaitOptions,
-  ): Promise<Snapshot> {
-    const isRetained = mustRetain || !fitIn(REQUESTS_AT_ONCE, wanted);
-    const now = isRetained ? wanted.slice(0, REQUEST_RANGES_MAX) : wanted;
-    const options = { signal, at: isRetained ? ("retained" as const) : undefined };
-    const requests = inRequests(withRow(cell, selectionsOf(cell, now)));
-    const reads = await Promise.all(requests.map((ranges) => client.read(cell.subnet, ranges, options)));
-    const snapshot = new Snapshot(cell, new PagedRead(cell, [], reads[0]).result);
-    const unread = [...snapshot.add(now, snapshot.#pagesOf(reads).slice(1)), ...wanted.slice(now.length)];
-    [snapshot.isRetained, snapshot.isCutShort] = [isRetained, unread.length > 0];
-    return isRetained ? snapshot.extend(client, unread, { signal }) : snapshot;
+  ): Promise<[Snapshot, Wanted[]]> {
+    const requests = inRequests(withRow(cell, selectionsOf(cell, wanted)));
+    const reads = await Promise.all(requests.map((ranges) => client.read(cell.subnet, ranges, { signal })));
+    return Snapshot.of(cell, wanted, reads);
   }
 
-  async extend(client: Client, wanted: Wanted[], { signal }: WaitOptions): Promise<Snapshot> {
-    const read = (ranges: Selection[]) =>
-      client.read(this.cell.subnet, ranges, { signal, at: this.read.stamp.height });
-    for (const unread = [...wanted]; unread.length > 0 && this.rows.bytes <= ROW_BYTES_MAX;) {
-      const long = unread.findIndex(({ least }) => least > PAGE_ROWS_MAX);
-      if (long >= 0) {
-        await this.#walk(unread.splice(long, 1)[0], read);
-        continue;
-      }
-      const asked = unread.splice(0, REQUESTS_AT_ONCE * RANGES_MAX);
-      const reads = await Promise.all(inRequests(selectionsOf(this.cell, asked)).map(read));
-      unread.push(...this.add(asked, this.#pagesOf(reads)));
-    }
-    return this;
-  }
-
-  /** Fetches a range up to its limit, since that takes few more round trips than its least, and saves runs. */
-  async #walk(wanted: Wanted, read: (ranges: Selection[]) => Promise<Read>): Promise<void> {
-    const fetch: Fetch = async (range) => {
-      const [page] = this.#pagesOf([await read(selectionsOf(this.cell, [{ ...wanted, ...range }]))]);
-      return { rows: rowsOf(page), isWhole: !page.resume };
-    };
-    for await (const part of walk(wanted, fetch)) {
-      this.rows.add(part, part.rows, true);
-      if (this.rows.bytes > ROW_BYTES_MAX) return;
-    }
-  }
-
-  get isStale(): boolean {
-    return this.read.isStale || performance.now() - this.#madeMs >= STALE_AFTER_MS;
+  /** Whether it was fresh when it came, and is no longer. */
+  hasAged(client: Client): boolean {
+    return !this.read.isStale && !client.isFresh(this.read.stamp);
   }
 
   /** Returns what is left of the ranges that have too few rows. */
@@ -98,10 +69,68 @@ export class Snapshot {
     });
   }
 
-  #pagesOf(reads: Read[]): Page[] {
+  pagesOf(reads: Read[]): Page[] {
     const own = this.read.stamp;
     if (reads.some(({ stamp }) => areOfOtherChains(own, stamp))) throw new CursorExpired(own.height);
     return reads.flatMap(({ pages }) => pages);
+  }
+}
+
+/** Fetches more rows for a snapshot whose height a source keeps. It must be closed. */
+export class Fetcher {
+  #endTurn?: () => void;
+
+  constructor(
+    private readonly pages: Pages,
+    private readonly large: Turns,
+  ) {}
+
+  async take(cell: CellId, wanted: Wanted[]): Promise<Snapshot> {
+    const first = wanted.slice(0, REQUEST_RANGES_MAX);
+    const read = await this.pages.first(withRow(cell, selectionsOf(cell, first)));
+    const [snapshot, unread] = Snapshot.of(cell, first, [read]);
+    await this.extend(snapshot, [...unread, ...wanted.slice(first.length)]);
+    return snapshot;
+  }
+
+  /** The first range is the one that a run has surely needed. So it gets a page even if the others have taken all the room. */
+  async extend(snapshot: Snapshot, wanted: Wanted[]): Promise<void> {
+    const fetch = async (asked: Wanted[]) => snapshot.add(asked, await this.#pagesOf(snapshot, asked));
+    const isLong = ({ least }: Wanted) => least > PAGE_ROWS_MAX;
+    for (
+      const short = wanted.filter((it) => !isLong(it));
+      short.length > 0 && (await this.#hasRoom(snapshot));
+    )
+      short.push(...(await fetch(short.splice(0, REQUESTS_AT_ONCE * RANGES_MAX))));
+    for (const long of wanted.filter(isLong)) await this.#walk(snapshot, long);
+    if (!(await this.#hasRoom(snapshot))) await fetch(wanted.slice(0, 1));
+  }
+
+  close(): void {
+    this.#endTurn?.();
+  }
+
+  /** Fetches a range up to its limit, since that takes few more round trips than its least, and saves runs. */
+  async #walk(snapshot: Snapshot, wanted: Wanted): Promise<void> {
+    const fetch: Fetch = async (range) => {
+      const [page] = await this.#pagesOf(snapshot, [{ ...wanted, ...range }]);
+      return { rows: rowsOf(page), isWhole: !page.resume };
+    };
+    if (!(await this.#hasRoom(snapshot))) return;
+    for await (const part of walk(wanted, fetch)) {
+      snapshot.rows.add(part, part.rows, true);
+      if (!(await this.#hasRoom(snapshot))) return;
+    }
+  }
+
+  async #pagesOf(snapshot: Snapshot, asked: Wanted[]): Promise<Page[]> {
+    const read = (ranges: Selection[]) => this.pages.later(ranges, snapshot.read.stamp.height);
+    return snapshot.pagesOf(await Promise.all(inRequests(selectionsOf(snapshot.cell, asked)).map(read)));
+  }
+
+  async #hasRoom({ rows }: Snapshot): Promise<boolean> {
+    if (rows.bytes > SMALL_BYTES_MAX) this.#endTurn ??= await this.large.take();
+    return rows.bytes <= HELD_BYTES_MAX;
   }
 }
 
