@@ -786,3 +786,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4074 | [the pages' smaller faults](bug-4074-the-pages-smaller-faults.md) |
 | 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) (open) |
 | 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) (open) |
+| 4220 | [a bridge gave one tenant's verdict to another's request](bug-4220-another-tenants-verdict.md) |
+| 4221 | [a batch of erasures stopped a bridge's keyed calls](bug-4221-erasures-stopped-a-bridge.md) |
+| 4222 | [two bridges read a stopped one's store again for every call](bug-4222-a-stopped-store-was-read-for-ever.md) |
+| 4321 | [an acknowledgement that waited was signed over and over](bug-4321-acknowledgements-were-signed-over-and-over.md) |

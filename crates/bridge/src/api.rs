@@ -24,6 +24,7 @@ use super::answer::Answer;
 use super::calls::{Calls, Purpose};
 use super::cells::{Cells, Described};
 use super::disk;
+use super::erasures::Erasures;
 use super::request::CallRequest;
 use super::routes::{self, Call, Methods, Person, Read, Route};
 use super::upstream::Sessions;
@@ -37,6 +38,7 @@ pub(super) struct Api {
     pub(super) session: Rc<Sessions>,
     pub(super) cells: Rc<Cells>,
     pub(super) calls: Rc<Calls>,
+    pub(super) erasures: Rc<Erasures>,
     pub(super) querier: Querier,
     pub(super) token: Option<Token>,
     pub(super) listen: String,
@@ -103,10 +105,14 @@ impl Api {
                 .await
             }
             Route::Destroy(Person { person }) => {
-                self.with_keyring(move |it| {
-                    Ok(json!({ "person": person, "destroyed": it.destroy(&person)? }))
-                })
-                .await
+                let erasure = self.erasures.destroy(self.session.sealing.keyring()?, person);
+                let late = || {
+                    Answer::error(
+                        StatusCode::GATEWAY_TIMEOUT,
+                        "the erasure waits for others, or for the disk, so ask again",
+                    )
+                };
+                tokio::time::timeout(self.session.pool.timeout(), erasure).await.map_err(|_| late())
             }
         }
     }

@@ -122,7 +122,7 @@ impl Calls {
         Ok(calls)
     }
 
-    /// Returns the last answer, or what is known when the timeout has passed. Once it has a place, the call goes on even if this is dropped.
+    /// Returns the last answer, or for a request what is known when the timeout has passed. Once it has a place, the call goes on even if this is dropped.
     pub(super) async fn call(
         self: &Rc<Self>,
         request: CallRequest,
@@ -138,7 +138,8 @@ impl Calls {
                 return Ok(Box::pin(self.cells.freshness.unless_lost(&self.session, answer)).await);
             }
         };
-        _ = answers.changed().await;
+        // An acknowledgement has no key, so its caller could only sign another beside the one that is open.
+        while answers.changed().await.is_ok() && purpose == Purpose::Acknowledgement {}
         Ok(answers.borrow().clone().expect("every call is answered before it gives up its place"))
     }
 
@@ -189,16 +190,32 @@ impl Calls {
     /// The answers to an earlier request with this one's key, if there was one.
     fn repeat(&self, request: &CallRequest) -> Result<Option<Answers>, Answer> {
         let Some(key) = &request.key else { return Ok(None) };
-        if let Some((digest, _, answers)) = self.keyed.borrow().get(key) {
-            return self.require_same(request, digest).map(|()| Some(Answers::UnderWay(answers.subscribe())));
+        if let Some((digest, cell, answers)) = self.keyed.borrow().get(key) {
+            return self
+                .require_same(request, digest, Some(*cell))
+                .map(|()| Some(Answers::UnderWay(answers.subscribe())));
         }
         let Some((digest, answer)) = self.store.answer(key).map_err(Answer::of_unreadable_store)? else {
             return Ok(None);
         };
-        self.require_same(request, &digest).map(|()| Some(Answers::Stored(answer)))
+        self.require_same(request, &digest, target_of(&answer).map(|it| it.0))
+            .map(|()| Some(Answers::Stored(answer)))
     }
 
-    fn require_same(&self, request: &CallRequest, earlier: &Digest) -> Result<(), Answer> {
+    /// `cell` is where the earlier request went. A name stands for another cell once the bridge is started for another tenant.
+    fn require_same(
+        &self,
+        request: &CallRequest,
+        earlier: &Digest,
+        cell: Option<CellId>,
+    ) -> Result<(), Answer> {
+        let tenant = request.cell.parse().map_or(self.session.tenant, |id: CellId| id.tenant);
+        if let Some(cell) = cell.filter(|it| it.tenant != tenant) {
+            let why = format!(
+                "this Idempotency-Key has been used for cell {cell}, of another tenant; nothing was sent"
+            );
+            return Err(Answer::bad_request(why));
+        }
         let reused = || {
             Answer::bad_request("this Idempotency-Key has been used for another request; nothing was sent")
         };
@@ -218,10 +235,11 @@ impl Calls {
         for former in &self.former {
             let Some((digest, kept)) = former.kept(key)? else { continue };
             is_known = true;
+            let cell = target_of(&kept).map(|it| it.0);
             if let Some(answer) =
                 former.carried(&self.session, kept).await.map_err(|_| former::undecided())?
             {
-                return self.require_same(request, &digest).map(|()| Some(answer));
+                return self.require_same(request, &digest, cell).map(|()| Some(answer));
             }
         }
         if is_known && described.is_err() { Err(former::undecided()) } else { Ok(None) }

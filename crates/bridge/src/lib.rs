@@ -11,6 +11,7 @@ mod calls;
 mod cells;
 mod config;
 mod disk;
+mod erasures;
 mod former;
 mod freshness;
 mod history;
@@ -127,6 +128,7 @@ pub async fn serve(
         session,
         cells,
         calls: calls.clone(),
+        erasures: Rc::default(),
         querier: tess_query::Querier::default(),
         token,
         listen: config.listen.clone(),

@@ -198,8 +198,9 @@ impl OtherStores {
 fn scan(own: &StoreFile, earlier: &[OtherStore]) -> Result<Stores> {
     let read = |file: &StoreFile| {
         let known = earlier.iter().find(|it| it.file.path == file.path);
-        let modified = file.path.metadata()?.modified()?;
-        if let Some(unchanged) = known.filter(|it| it.summary.modified == Some(modified)) {
+        if let Some(unchanged) = known
+            && unchanged.summary.is_current(&file.path)?
+        {
             return anyhow::Ok(unchanged.clone());
         }
         Ok(OtherStore { file: file.clone(), summary: Summary::of(&file.path)?.unwrap_or_default().into() })

@@ -141,12 +141,9 @@ impl Store {
         let handle =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(file);
         handle.and_then(|it| it.set_permissions(Permissions::from_mode(0o600))).with_context(cannot_open)?;
-        let open = || Database::builder().set_cache_size(CACHE_BYTES).create(file);
-        let opened = open().or_else(|error| match error {
-            // Another bridge may only be reading it.
-            DatabaseError::DatabaseAlreadyOpen => summary::exclude_readers(file).map(|_lock| open())?,
-            error => Err(error),
-        });
+        let lock = summary::exclude_readers(file).with_context(cannot_open)?;
+        let opened = Database::builder().set_cache_size(CACHE_BYTES).create(file);
+        drop(lock);
         let mut database = match opened {
             Err(DatabaseError::DatabaseAlreadyOpen) => {
                 anyhow::bail!("another bridge is running with this key. Give each bridge its own, with --key")
@@ -523,6 +520,23 @@ mod tests {
                 thread::sleep(Duration::from_millis(10));
             }
         }
+    }
+
+    /// Bug 4222.
+    #[test]
+    fn one_bridges_reading_of_a_stopped_store_does_not_outdate_anothers() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("store");
+        drop(Database::create(&file).unwrap());
+        File::open(&file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+
+        let first = Summary::of(&file).unwrap().unwrap();
+        thread::sleep(Duration::from_millis(20));
+        Summary::of(&file).unwrap().unwrap();
+
+        assert!(first.is_current(&file).unwrap());
+        let _store = Store::open(&file).unwrap();
+        assert!(!first.is_current(&file).unwrap());
     }
 
     #[test]

@@ -68,6 +68,13 @@ struct StoredKey {
     made_us: u64,
 }
 
+/// One person's keys: this tenant's, and those from before version 14.
+#[derive(Clone, Default)]
+struct FoundKeys {
+    own: BTreeSet<KeyId>,
+    old: BTreeSet<KeyId>,
+}
+
 /// It also takes the zeros that fill a record of a pack.
 fn read_time_if_any(reader: &mut impl io::Read) -> io::Result<u64> {
     let mut rest = Vec::new();
@@ -211,20 +218,30 @@ impl Keyring {
     /// It reads every key, since a person has several after an upgrade, or once two folders have been merged. It changes nothing, and
     /// gives [`ErrorKind::InvalidInput`], if one is from before version 14 and may be another tenant's: see [`Self::claim_old_keys`].
     pub fn destroy(&self, person: &str) -> io::Result<bool> {
-        let (mut own, mut old) = (Vec::new(), BTreeSet::new());
+        self.destroy_each(&[person])?.remove(0)
+    }
+
+    /// As [`Self::destroy`] for each, with one reading of every key.
+    pub fn destroy_each(&self, persons: &[&str]) -> io::Result<Vec<io::Result<bool>>> {
+        let mut found = BTreeMap::from_iter(persons.iter().map(|person| (*person, FoundKeys::default())));
+        for (id, key) in self.keys()? {
+            let Some(key) = unless_damaged(key.map(Some))? else { continue };
+            match (found.get_mut(&*key.person), key.tenant) {
+                (Some(found), None) => _ = found.old.insert(id),
+                (Some(found), Some(tenant)) if tenant == self.tenant => _ = found.own.insert(id),
+                _ => {}
+            }
+        }
+        Ok(persons.iter().map(|person| self.destroy_found(person, found[person].clone())).collect())
+    }
+
+    fn destroy_found(&self, person: &str, FoundKeys { mut own, mut old }: FoundKeys) -> io::Result<bool> {
         // A damaged file does not tell its person, but the index may, or in version 13 its name.
         if let Some(salt) = unless_damaged(self.read(SALT))? {
             // These get a marker even if their file is missing, since a backup may bring it back.
             own.extend(self.indexed(salt, person)?);
             let id = id_of(&(salt, person));
             old.extend(self.folder.join(name_of(id)).try_exists()?.then_some(id));
-        }
-        for (id, key) in self.keys()? {
-            match unless_damaged(key.map(Some))?.filter(|key| key.person == person) {
-                Some(StoredKey { tenant: None, .. }) => _ = old.insert(id),
-                Some(StoredKey { tenant, .. }) if tenant == Some(self.tenant) => own.push(id),
-                _ => {}
-            }
         }
         own.extend(self.own_among_old(old)?);
         self.note_erasure(person)?;

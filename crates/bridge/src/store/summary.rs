@@ -27,7 +27,7 @@ pub(crate) struct Summary {
     pub(crate) now_s: u64,
     /// Whether its bridge is still working on those requests, and may yet send nothing.
     pub(crate) is_under_way: bool,
-    /// The file's time once it had been read, since reading changes that.
+    /// The file's time once it had been read.
     #[borsh(skip)]
     pub(crate) modified: Option<SystemTime>,
 }
@@ -43,6 +43,13 @@ impl Summary {
     pub(crate) fn of_cell(store: &Store, cell: CellId) -> Result<Self> {
         let records = HashMap::from_iter(store.record_of(cell)?.map(|record| (cell, record)));
         Ok(Self { records, now_s: store.now_s(), ..Self::default() })
+    }
+
+    /// Whether the store is still as this summary has it.
+    pub(crate) fn is_current(&self, file: &Path) -> Result<bool> {
+        let is_same = || anyhow::Ok(self.modified == Some(file.metadata()?.modified()?));
+        // While another bridge reads it, its time is another.
+        Ok(self.modified.is_some() && (is_same()? || exclude_readers(file).map(|_lock| is_same())??))
     }
 
     /// `None` while a bridge has the store open.
@@ -67,6 +74,8 @@ impl Summary {
         let records = records_in(&transaction)?;
         transaction.abort()?;
         drop(database);
+        // Opening it has changed its time, which would make every other reader read it again.
+        _ = File::open(file)?.set_modified(metadata.modified()?);
         let modified = Some(file.metadata()?.modified()?);
         Ok(Some(Self { keys, records, now_s, is_under_way: false, modified }))
     }
@@ -78,7 +87,8 @@ pub(crate) fn target_of(answer: &Answer) -> Option<(CellId, Nonce)> {
     Some((cell.parse().ok()?, nonce))
 }
 
-/// A reader holds this lock while it has the store open. So a store that its holder finds open is in use by a bridge.
+/// A reader holds this lock while it has the store open, and until it has put the file's time back. A bridge holds it as it opens its own.
+/// So a store that its holder finds open is in use by a bridge.
 pub(super) fn exclude_readers(store: &Path) -> io::Result<File> {
     let lock = File::options().write(true).create(true).truncate(false).open(store.with_extension("lock"))?;
     lock.lock().map(|()| lock)

@@ -261,3 +261,21 @@ async fn a_request_gets_no_others_answer_when_the_key_to_its_sealed_field_cannot
     shop.site.json("sealing destroy ann --confirm");
     assert_eq!(["ann", "bob"].map(status), [200, 502]);
 }
+
+/// Bug 4321. The cell counts each message that it runs.
+#[tokio::test]
+async fn an_acknowledgement_that_waits_is_not_signed_again() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge_with(" --timeout 1");
+    shop.order_of("ann").await;
+    let (post, seq) = (hook.next(), || shop.site.json("read shop placed")["seq"].as_u64().unwrap());
+    let before = seq();
+    shop.site.json("pause shop --seconds 6");
+
+    post.answer(200);
+
+    shop.settle().await;
+    shop.order_of("bob").await;
+    assert_eq!(seq(), before + 2);
+}

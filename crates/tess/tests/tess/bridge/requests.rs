@@ -200,3 +200,20 @@ async fn a_bridge_that_has_moved_without_its_store_takes_no_key() {
 
     assert_eq!(moved.call("shop/place", "first", ORDER).0, 502);
 }
+
+/// Bug 4220.
+#[tokio::test]
+async fn a_bridge_that_is_started_for_another_tenant_gives_it_none_of_the_firsts_answers() {
+    let shop = Shop::new(1).await;
+    shop.site.json(&format!("admit 2 --name other --owner {}", shop.site.whoami()));
+    shop.site.json("deploy probe.wasm --name counter --tenant 2");
+    let bridge = shop.bridge();
+    let [by_name, by_id] = ["counter", "0.1.1"].map(|cell| shop.call(&format!("{cell}/add"), cell, "[1]"));
+    assert_eq!([by_name.0, by_id.0], [200, 200]);
+    drop(bridge);
+
+    let _bridge = shop.site.start("bridge --config bridge.toml --tenant 2");
+
+    assert_eq!(shop.call("counter/add", "counter", "[1]").0, 400);
+    assert_eq!(shop.call("0.1.1/add", "0.1.1", "[1]"), by_id);
+}
