@@ -1532,3 +1532,13 @@ Nobody else has read these yet.
 | `deploy`, in the TypeScript tests' `network.ts` | It gives `module` in place of `isCurrent`, which now fetches the module for a read (bug 4009). Its cells make the requests that they made before | Not yet checked |
 | The storefront's `liars.test.ts` | Its venues name their modules, for the same reason | Not yet checked |
 | Old data's `call lots open "vase"` | The name has lost its quotes, which are now text (bug 860) | Not yet checked |
+
+## Version 18: naming who is gone
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `restored_nodes_can_be_told_that_a_member_is_gone_for_good`, and the two stories of a member that was given up | They create `do-not-wait-for-0.0` where they deleted `restored` ([bug 4002](bugs/bug-4002-a-running-survivor-was-outvoted.md)). Their demands are the same |
+| The testers' scripts for bug 4002, and for bug 4001 with a leaver | The same. The first now also fails if the nodes go on waiting |
+| The executor's test network | While a restore is suspected, its nodes take turns as makers, since one maker can no longer end that |

@@ -709,6 +709,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
 | 3660 | [a gateway sent updates after it had ended their subscription](bug-3660-updates-after-a-subscriptions-end.md) |
 | 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) (open) |
+| 4000 | [a subnet that was restored from before a handover stopped for good](bug-4000-a-lost-epoch-stopped-a-subnet.md) |
+| 4001 | [a stranger could stop a restored network](bug-4001-a-stranger-stopped-a-restored-network.md) |
+| 4002 | [restored nodes outvoted a running survivor](bug-4002-a-running-survivor-was-outvoted.md) |
 | 4004 | [after a restore, an order that was submitted again deleted another cell](bug-4004-an-old-order-deleted-a-new-cell.md) |
 | 4006 | [a tenant's keys made `tess backup` and `tess restore` fill the disk](bug-4006-deep-keys-made-a-download-endless.md) |
 | 4007 | [`tess query` answered for another user](bug-4007-tess-query-asked-as-the-zero-key.md) |
@@ -737,6 +740,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4048 | [after four nodes paused, a crowd's looks fell ever further behind](bug-4048-shared-reads-were-repeated-one-by-one.md) |
 | 4049 | [calls to a stalled subnet shut a client out of healthy ones](bug-4049-a-stalled-subnet-took-a-connections-room.md) |
 | 4052 | [one bad gateway held a query, or failed it](bug-4052-one-bad-gateway-held-a-query.md) |
+| 4045 | [the steps for Kubernetes never began a network](bug-4045-permits-after-a-first-start.md) |
 | 4061 | [after one interrupted refresh, each later one reported success, and the backup was refused](bug-4061-an-interrupted-refresh-spoilt-later-ones.md) |
 | 4063 | [a newer `tess` replaced a backup by one that its network could not restore](bug-4063-a-newer-tess-replaced-a-usable-backup.md) |
 | 4050 | [a short loss of packets stranded the calls that a far node had admitted](bug-4050-a-lost-batch-stranded-its-calls.md) |

@@ -15,6 +15,7 @@
 //! | an endorsement | a maker does not take its slice |
 //! | a record of the log | an earlier epoch's mark or quorum is ignored. With a later epoch's, the node does not start |
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -294,6 +295,14 @@ impl EpochChange {
     /// `None` if the block is of a later release, in a format that this one does not know.
     pub fn last_block(&self) -> Option<Block> {
         decode(&self.last_block).ok().filter(|block: &Block| block.hash() == self.certificate.header.block)
+    }
+
+    /// Rule `epoch.checked`. Whether this final block can be on one chain with the last block. Epochs, heights and dates all rise along a chain.
+    pub fn fits(&self, block: &Block) -> bool {
+        let last = self.certificate.header;
+        let order = if block.epoch < self.config.epoch { Ordering::Less } else { Ordering::Greater };
+        block.height.cmp(&last.height) == order && block.time.cmp(&last.time) == order
+            || block.hash() == last.block
     }
 
     /// Whether its subnet has certified it. This costs a pairing.

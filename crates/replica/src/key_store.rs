@@ -31,6 +31,8 @@ pub(crate) enum KeyTask {
     Keep(Arc<EpochChange>),
     /// Keep a change of the node's own subnet, and find the secrets for this, its next epoch.
     Enter(Arc<EpochChange>, Box<Subnet>),
+    /// Rule `epoch.checked`. Only says whether there are secrets for this epoch.
+    FindShares(Box<Subnet>),
     EraseBefore(Box<Subnet>),
     KeepSubnet(SubnetId, Box<Membership>),
 }
@@ -54,6 +56,10 @@ impl KeyTask {
                     Ok(identity) => JobResult::ChangeKept(Box::new(KeptChange { change, identity })),
                     Err(error) => JobResult::ChangeNotKept(error),
                 })
+            }
+            Self::FindShares(subnet) => {
+                let found = store.identity(&subnet).inspect_err(|error| tracing::error!("{error}"));
+                Some(JobResult::SharesFound(subnet.epoch, found.ok().map(|it| it.is_some())))
             }
             Self::KeepSubnet(subnet, membership) => {
                 let error = store.keep_subnet(subnet, &membership).err()?;

@@ -11,7 +11,7 @@ use tess_client::{Client, Reading, Receipt};
 use tess_crypto::{Hash, SecretKey, threshold};
 use tess_failpoints::probe;
 use tess_protocol::directory::{Action, ORDER, Ownership, SignedOrder};
-use tess_protocol::epoch::{ACTIVATE, Activation, Change, Membership, Resharing};
+use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochChange, Membership, Resharing};
 use tess_protocol::introduction::{JOIN, Join, SubnetGenesis, joining_key};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{
@@ -20,6 +20,7 @@ use tess_protocol::{
 };
 use tess_replica::PeerMessage;
 
+use crate::key_store::MemoryKeyStore;
 use crate::nemesis::members;
 use crate::node::Node;
 use crate::threads::Happening;
@@ -48,6 +49,9 @@ pub(crate) struct Ordered {
     subnet: Subnet,
     identities: Vec<Identity>,
 }
+
+/// See [`Sim::safe_copies`].
+pub struct SafeCopies(Vec<MemoryKeyStore>);
 
 /// Holds only the subnets for which something has been ordered.
 pub(crate) type Orders = BTreeMap<SubnetId, Ordered>;
@@ -214,6 +218,34 @@ impl Sim {
 
     pub fn fill_key_folder(&mut self, nodes: impl IntoIterator<Item = usize>, is_full: bool) {
         nodes.into_iter().for_each(|number| self.nodes[number].keys.contents().is_full = is_full);
+    }
+
+    /// An operator's copies of the key folders of all nodes.
+    pub fn safe_copies(&self) -> SafeCopies {
+        SafeCopies(self.nodes.iter().map(|node| node.keys.fork()).collect())
+    }
+
+    /// Gives stopped nodes their key folders back as they were.
+    pub fn put_back(&mut self, nodes: impl IntoIterator<Item = usize>, copies: &SafeCopies) {
+        nodes.into_iter().for_each(|number| self.nodes[number].keys = Arc::new(copies.0[number].fork()));
+    }
+
+    /// The proof of its subnet's epoch, which a node shows to anyone who asks.
+    pub fn epoch_proof(&self, number: usize) -> Option<EpochChange> {
+        let node = &self.nodes[number];
+        node.keys.contents().changes.get(&node.identity.node.subnet).cloned()
+    }
+
+    /// Rule `epoch.links`. Anyone can do this, with no key.
+    pub fn show_as_stranger(&mut self, nodes: impl IntoIterator<Item = usize>, change: &EpochChange) {
+        let message = Arc::new(encode(&PeerMessage::EpochChange(Arc::new(change.clone()))));
+        for number in nodes {
+            self.schedule_for(
+                number,
+                self.now,
+                Happening::Injected(self.nodes[number].identity.node, message.clone()),
+            );
+        }
     }
 
     /// The first epoch of each set of shares that a node holds.

@@ -39,6 +39,7 @@ pub use adversary::{Unscripted, search_unscripted};
 pub use contest::{Contest, Waits};
 pub use counts::{Count, Counts};
 pub use evolution::{Evolution, Score};
+pub use handovers::SafeCopies;
 pub use meddling::Sending;
 pub use ordeal::search_ordeals;
 pub use probes::{Coverage, declared_probes};

@@ -2,7 +2,7 @@
 //! consensus sees them.
 
 use tess_failpoints::probe;
-use tess_protocol::NodeIndex;
+use tess_protocol::{NodeIndex, NodeSet};
 use tess_signer::Finalized;
 
 use super::Consensus;
@@ -27,9 +27,9 @@ impl Consensus {
         }
     }
 
-    /// Rule `start.restored`. Whether every peer has said where it is since this node's start, and none is further.
-    pub fn has_reached_all_peers(&self) -> bool {
-        self.sync.has_heard_all() && self.sync.peers_beyond(self.notarized()).is_empty()
+    /// Rule `start.restored`. The peers that have not said where they are since this node's start, or that are further.
+    pub fn unreached_peers(&self) -> NodeSet {
+        self.committee.peers.minus(self.sync.heard).union(self.sync.peers_beyond(self.notarized()))
     }
 
     pub(super) fn replay(&mut self, records: Vec<Record>) {

@@ -15,13 +15,16 @@
 //! But it also reports once every peer has said where it is, and it has come as far itself. So such nodes
 //! start each other only if no member has more than they do. They never outvote a survivor, whether that is
 //! running, cut off or down.
+//!
+//! The operator can name a member or a subnet as gone, each by a file. A restored node still waits for all the others.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use tess_disk::Disk;
-use tess_protocol::Height;
+use tess_protocol::{Height, Network, NodeId, NodeSet, SubnetId};
 
-use crate::Provenance;
+use crate::OpenError;
 
 const FOUNDING: &str = "founding";
 /// It outlasts restarts, since what a node fetches before it has joined may be the state of one peer that lags.
@@ -30,8 +33,10 @@ const JOINING: &str = "joining";
 const LOG_LOST: &str = "lost-its-log";
 /// It outlasts restarts too.
 pub(crate) const RESTORED: &str = "restored";
-/// It comes and goes with that one, but stays if the operator removes that.
+/// It comes and goes with that one and means the same, so that an operator who removes that one outvotes no survivor.
 pub(crate) const FROM_BACKUP: &str = "from-backup";
+/// The operator makes such a file. It is followed by a member, such as `0.3`, or by a subnet, such as `subnet-1`.
+pub(crate) const GONE: &str = "do-not-wait-for-";
 /// It outlasts restarts as well.
 pub(crate) const PERMITTED: &str = "permitted";
 /// It is followed by the folder's [`first_height`]. Of several, the highest counts.
@@ -56,6 +61,7 @@ impl Joining {
             (JOINING, Self::Empty),
             (LOG_LOST, Self::Empty),
             (RESTORED, Self::Restored),
+            (FROM_BACKUP, Self::Restored),
             (PERMITTED, Self::Founding),
         ];
         Ok(marks.into_iter().find(|(mark, _)| names.iter().any(|name| name == mark)).map(|(_, why)| why))
@@ -109,32 +115,70 @@ pub(crate) fn unmark_log_lost(disk: &dyn Disk) -> io::Result<()> {
     remove(disk, &[LOG_LOST])
 }
 
-/// Returns whether the replica must join a chain that its peers hold, and records that before anything else is logged.
-pub(crate) fn must_join(disk: &dyn Disk, is_empty: bool) -> io::Result<Option<Joining>> {
-    let names = disk.list()?;
-    let has = |mark| names.iter().any(|name| name == mark);
-    if !is_empty {
-        Joining::find(disk)
-    } else if has(FOUNDING) && !has(RESTORED) {
-        remove(disk, &[JOINING]).and_then(|()| Joining::find(disk))
-    } else {
-        disk.open(JOINING).map(|_| Some(Joining::Empty))
+/// Those that a restored replica has been told not to wait for.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Gone {
+    pub(crate) members: NodeSet,
+    pub(crate) subnets: BTreeSet<SubnetId>,
+}
+
+impl Gone {
+    fn find(names: &[String], network: &Network, me: NodeId) -> Result<Self, OpenError> {
+        let peers = network.subnet(me.subnet).map_or(NodeSet::EMPTY, |it| it.everyone().without(me.index));
+        let mut gone = Self::default();
+        for (name, who) in names.iter().filter_map(|name| Some((name, name.strip_prefix(GONE)?))) {
+            let member = peers.iter().find(|&index| who == NodeId { index, ..me }.to_string());
+            let subnet = network.subnet_ids().find(|id| *id != me.subnet && who == format!("subnet-{id}"));
+            match (member, subnet) {
+                (Some(member), _) => _ = gone.members.insert(member),
+                (_, Some(subnet)) => _ = gone.subnets.insert(subnet),
+                // Every restored node may be given the same files.
+                _ if who == me.to_string() => {}
+                _ => return Err(OpenError::NamesNobody(name.clone())),
+            }
+        }
+        Ok(gone)
     }
 }
 
-/// Rule `epoch.skipped`. A restore by version 15 or older has left only one of the two marks.
-pub(crate) fn provenance(disk: &dyn Disk) -> io::Result<Provenance> {
-    let names = disk.list()?;
-    let has = |mark| names.iter().any(|name| name == mark);
-    if has(RESTORED) {
-        disk.open(FROM_BACKUP).map(|_| Provenance::Backup)
-    } else {
-        Ok(if has(FROM_BACKUP) { Provenance::BackupWithoutWaiting } else { Provenance::Chain })
+/// What the disk's marks say at a start.
+pub(crate) struct Start {
+    pub(crate) joining: Option<Joining>,
+    pub(crate) is_restored: bool,
+    pub(crate) gone: Gone,
+    pub(crate) first_height: Option<Height>,
+}
+
+impl Start {
+    /// Records whether the replica must join a chain that its peers hold. To be called before anything else is logged.
+    pub(crate) fn mark(
+        disk: &dyn Disk,
+        is_empty: bool,
+        network: &Network,
+        me: NodeId,
+    ) -> Result<Self, OpenError> {
+        let names = disk.list().map_err(OpenError::Mark)?;
+        let has = |mark| names.iter().any(|name| name == mark);
+        let is_restored = has(RESTORED) || has(FROM_BACKUP);
+        let gone = if is_restored { Gone::find(&names, network, me)? } else { Gone::default() };
+        let mark = || {
+            if is_restored {
+                disk.open(FROM_BACKUP)?;
+            }
+            // A founder may have run before it was given its permit, and have a log from then.
+            if has(FOUNDING) && !is_restored {
+                remove(disk, &[JOINING])?;
+            } else if is_empty {
+                disk.open(JOINING)?;
+            }
+            Ok(Self { joining: Joining::find(disk)?, is_restored, gone, first_height: first_height(disk)? })
+        };
+        mark().map_err(OpenError::Mark)
     }
 }
 
 /// Rule `start.first-height`. It is unknown until an empty or restored disk has joined.
-pub(crate) fn first_height(disk: &dyn Disk) -> io::Result<Option<Height>> {
+fn first_height(disk: &dyn Disk) -> io::Result<Option<Height>> {
     let names = disk.list()?;
     let is_joining = names.iter().any(|name| [JOINING, RESTORED, FROM_BACKUP].contains(&name.as_str()));
     let marked = names.iter().filter_map(|name| name.strip_prefix(FIRST_HEIGHT)?.parse().ok()).max();
@@ -157,9 +201,8 @@ pub(crate) fn mark_joined(disk: &dyn Disk, executed: Height) -> io::Result<()> {
     if first_height(disk)?.is_none() {
         disk.open(&format!("{FIRST_HEIGHT}{}", executed.next()))?;
     }
-    remove(disk, &[FOUNDING, PERMITTED, JOINING, LOG_LOST, FROM_BACKUP])?;
-    // Without this one, the last would say that the operator has ended the wait.
-    remove(disk, &[RESTORED])
+    remove(disk, &[FOUNDING, PERMITTED, JOINING, LOG_LOST, FROM_BACKUP, RESTORED])?;
+    disk.list()?.iter().filter(|name| name.starts_with(GONE)).try_for_each(|name| disk.remove(name))
 }
 
 pub(crate) fn remove(disk: &dyn Disk, marks: &[&str]) -> io::Result<()> {

@@ -10,8 +10,8 @@
 //!
 //! When all members have then named its header for 3 s, it executes the first block on that state, with the
 //! epoch's row replaced and no change pending. It signs no header for that block, and goes on reporting until
-//! it has a later certificate. If over f members have been told not to wait for all, a quorum is enough,
-//! while no member reports a higher header.
+//! it has a later certificate. A member is left out if over f have been told that it is gone, unless it
+//! reports a higher header.
 //!
 //! The heights in between are lost, and the last block too. So `catch-up.same-chain` ignores a last block
 //! that is known only from its proof.
@@ -21,29 +21,22 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_consensus::Chain;
-use tess_protocol::{Header, NodeIndex, Subnet, Time};
+use tess_protocol::{Header, NodeIndex, NodeSet, Subnet, Time};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Long enough for the members to ask each other for blocks, batches and snapshots several times.
 const SETTLING: Duration = Duration::from_secs(3);
 
-/// Where the state on a disk has come from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Provenance {
-    /// From the chain, or from peers.
-    Chain,
-    Backup,
-    /// From a backup, and the operator has said that some member is gone for good.
-    BackupWithoutWaiting,
-}
-
 /// What a stranded replica tells its peers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct StrandedReport {
     /// Of the last block that it can execute.
     pub tip: Header,
-    pub provenance: Provenance,
+    /// Whether it began on a backup.
+    pub is_restored: bool,
+    /// The members that its operator has named as gone.
+    pub gone: NodeSet,
     /// The newest final block in its log that comes before the handover, with the votes that prove it. A survivor's log goes
     /// further than its certificates, so this is how its peers come as far.
     pub newest_final: Option<Chain>,
@@ -51,22 +44,24 @@ pub struct StrandedReport {
 
 /// Gathers the members' reports.
 pub(crate) struct Stranded {
-    pub(crate) provenance: Provenance,
+    pub(crate) is_restored: bool,
+    gone: NodeSet,
     pub(crate) newest_final: Option<Chain>,
     /// The header of the present state, unless that is empty or has come through blocks of two chains.
     pub(crate) tip: Option<Header>,
     /// The tip from which this replica has skipped. It goes on reporting that, for the peers that have yet to decide.
     pub(crate) skipped_from: Option<Header>,
     /// Each member's last, this replica's too, and when it came.
-    reports: BTreeMap<NodeIndex, (Time, Header, Provenance)>,
+    reports: BTreeMap<NodeIndex, (Time, StrandedReport)>,
     report_at: Time,
     agreed_since: Option<Time>,
 }
 
 impl Stranded {
-    pub(crate) fn new(provenance: Provenance, newest_final: Option<Chain>) -> Self {
+    pub(crate) fn new(is_restored: bool, gone: NodeSet, newest_final: Option<Chain>) -> Self {
         Self {
-            provenance,
+            is_restored,
+            gone,
             newest_final,
             tip: None,
             skipped_from: None,
@@ -81,15 +76,17 @@ impl Stranded {
     }
 
     pub(crate) fn receive(&mut self, now: Time, from: NodeIndex, report: &StrandedReport) {
-        self.reports.insert(from, (now, report.tip, report.provenance));
+        self.reports.insert(from, (now, StrandedReport { newest_final: None, ..*report }));
     }
 
     /// This replica's own report, if one is due.
     pub(crate) fn report(&mut self, now: Time, me: NodeIndex, tip: Header) -> Option<StrandedReport> {
-        self.reports.insert(me, (now, tip, self.provenance));
+        let report =
+            StrandedReport { tip, is_restored: self.is_restored, gone: self.gone, newest_final: None };
+        self.receive(now, me, &report);
         (now >= self.report_at).then(|| {
             self.report_at = now + REPORT_INTERVAL;
-            StrandedReport { tip, provenance: self.provenance, newest_final: self.newest_final.clone() }
+            StrandedReport { newest_final: self.newest_final.clone(), ..report }
         })
     }
 
@@ -103,24 +100,26 @@ impl Stranded {
         self.reports.contains_key(&member)
     }
 
-    fn current(&self, now: Time) -> impl Iterator<Item = (Header, Provenance)> {
-        let current = self.reports.values().filter(move |(heard, ..)| now.since(*heard) < REPORT_LIFETIME);
-        current.map(|(_, tip, provenance)| (*tip, *provenance))
+    fn current(&self, now: Time) -> impl Iterator<Item = (NodeIndex, &StrandedReport)> {
+        let current = self.reports.iter().filter(move |(_, (heard, _))| now.since(*heard) < REPORT_LIFETIME);
+        current.map(|(member, (_, report))| (*member, report))
     }
 
     /// Whether over f stranded members have been restored. Within the fault assumption that is never so.
     pub(crate) fn is_subnet_restored(&self, now: Time, subnet: &Subnet) -> bool {
-        self.current(now).filter(|(_, provenance)| *provenance != Provenance::Chain).count() > subnet.faults()
+        self.current(now).filter(|(_, it)| it.is_restored).count() > subnet.faults()
     }
 
     /// Whether the members have agreed for long enough that none of them can get past `tip`.
     pub(crate) fn may_skip(&mut self, now: Time, tip: Header, subnet: &Subnet) -> bool {
-        let agreeing = self.current(now).filter(|(other, _)| *other == tip).count();
-        let not_waiting = self.current(now).filter(|(_, it)| *it == Provenance::BackupWithoutWaiting).count();
-        let needed = if not_waiting > subnet.faults() { subnet.quorum() } else { subnet.members.len() };
-        let is_agreed = agreeing >= needed
+        let agreeing =
+            NodeSet::from_iter(self.current(now).filter(|(_, it)| it.tip == tip).map(|(member, _)| member));
+        let is_gone =
+            |member| self.current(now).filter(|(_, it)| it.gone.contains(member)).count() > subnet.faults();
+        let is_agreed = agreeing.len() >= subnet.quorum()
+            && subnet.everyone().minus(agreeing).iter().all(is_gone)
             && self.is_subnet_restored(now, subnet)
-            && self.current(now).all(|(other, _)| other.height <= tip.height);
+            && self.current(now).all(|(_, it)| it.tip.height <= tip.height);
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
         self.agreed_since.is_some_and(|since| now.since(since) >= SETTLING)
     }
@@ -131,8 +130,16 @@ mod tests {
     use tess_crypto::{Hash, SecretKey};
     use tess_protocol::{Addresses, Height, Network, SubnetId};
 
-    use super::Provenance::{Backup, BackupWithoutWaiting as NotWaiting, Chain};
+    use self::Provenance::{Backup, Chain, NotWaiting};
     use super::*;
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum Provenance {
+        Chain,
+        Backup,
+        /// It began on a backup, and has been told that member 3 is gone.
+        NotWaiting,
+    }
 
     fn tip(height: u64) -> Header {
         let (time, block) = Default::default();
@@ -143,10 +150,16 @@ mod tests {
     fn skips(members: &[(u64, Provenance)]) -> bool {
         let nowhere = |_| Addresses { peer: String::new(), api: String::new() };
         let (network, _) = Network::deal([0; 32], SecretKey::from_seed([0; 32]).public(), 1, 4, nowhere);
-        let mut stranded = Stranded::new(members[0].1, None);
+        let mut stranded = Stranded::new(false, NodeSet::EMPTY, None);
         (0..60).map(|second| Time(0) + Duration::from_secs(second)).any(|now| {
             for (index, &(height, provenance)) in (0..).zip(members) {
-                let report = StrandedReport { tip: tip(height), provenance, newest_final: None };
+                let gone = NodeSet::from_iter((provenance == NotWaiting).then_some(NodeIndex(3)));
+                let report = StrandedReport {
+                    tip: tip(height),
+                    is_restored: provenance != Chain,
+                    gone,
+                    newest_final: None,
+                };
                 stranded.receive(now, NodeIndex(index), &report);
             }
             stranded.may_skip(now, tip(members[0].0), &network.subnets[0])
@@ -172,5 +185,6 @@ mod tests {
         assert!(skips(&[(5, NotWaiting), (5, NotWaiting), (5, Chain)]));
         assert!(!skips(&[(5, NotWaiting), (5, Backup), (5, Backup)]));
         assert!(!skips(&[(5, NotWaiting), (5, NotWaiting), (5, NotWaiting), (6, Chain)]));
+        assert!(!skips(&[(5, NotWaiting), (5, NotWaiting), (4, Chain), (5, Chain)]));
     }
 }

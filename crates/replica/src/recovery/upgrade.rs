@@ -17,7 +17,7 @@ use std::time::Duration;
 use tess_disk::{Disk, Log};
 use tess_protocol::{Block, Height, PROTOCOL_VERSION, Time};
 
-use crate::recovery::founding::{self, FROM_BACKUP, PERMITTED, RESTORED};
+use crate::recovery::founding::{self, FROM_BACKUP, GONE, PERMITTED, RESTORED};
 
 const VERSION_PREFIX: &str = "protocol-";
 const STOP_PREFIX: &str = "stop-at-";
@@ -111,9 +111,9 @@ impl DiskVersion {
         Ok(())
     }
 
-    /// Whether [`Self::mark_restored`] writes such a file.
+    /// Whether [`Self::mark_restored`] writes such a file, or the operator may add it.
     pub fn is_mark_of_restore(name: &str) -> bool {
-        [RESTORED, FROM_BACKUP].contains(&name) || Self::is_mark_of_version(name)
+        [RESTORED, FROM_BACKUP].contains(&name) || name.starts_with(GONE) || Self::is_mark_of_version(name)
     }
 
     pub fn is_mark_of_version(name: &str) -> bool {
@@ -207,8 +207,7 @@ impl DiskVersion {
             disk.open(RESTORED)?;
         } else if self.older().is_some() && (!is_handed || checkpointed.end.is_reached()) {
             // It has followed the chain to the last block of its version.
-            founding::remove(disk, &[FROM_BACKUP])?;
-            founding::remove(disk, &[RESTORED, PERMITTED])?;
+            founding::remove(disk, &[FROM_BACKUP, RESTORED, PERMITTED])?;
         }
         Ok(())
     }

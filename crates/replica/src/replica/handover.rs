@@ -110,24 +110,41 @@ impl Replica {
         self.handover.is_member && self.consensus.is_in_epoch()
     }
 
+    /// Whether this node has the secrets for the epoch that it has taken up, even if a snapshot has carried it past that.
+    pub(super) fn has_seat(&self) -> bool {
+        self.handover.is_member
+    }
+
     /// Rule `epoch.spread`. Takes the three messages about epochs, from a node of any subnet.
     pub(super) fn on_epoch_message(&mut self, from: NodeId, message: PeerMessage) {
         match message {
             PeerMessage::Epochs(epochs) => {
                 let listed = epochs.into_iter().take(self.directory.network().subnets.len());
-                listed.for_each(|(subnet, epoch)| self.fetch_change(from, subnet, epoch));
-            }
-            PeerMessage::FetchEpochChange(subnet) => {
-                if let Some(change) = self.directory.change_of(subnet) {
-                    self.out.tell_node(from, PeerMessage::EpochChange(change.clone()));
+                for (subnet, epoch) in listed {
+                    self.fetch_change(from, subnet, epoch);
+                    if subnet == self.me.subnet {
+                        self.on_own_epoch_named(from, epoch);
+                    }
                 }
             }
-            PeerMessage::EpochChange(change)
-                if self.directory.lacks(change.subnet(), change.config.epoch)
-                    && change.is_genuine(self.directory.network()) =>
-            {
-                probe!("epochs: a peer shows the end of a node's epoch", change.subnet() == self.me.subnet);
-                self.learn(change)
+            PeerMessage::FetchEpochChange(subnet) => {
+                let answer = match self.directory.change_of(subnet) {
+                    Some(change) => PeerMessage::EpochChange(change.clone()),
+                    // Rule `start.other-subnets`.
+                    None => PeerMessage::Epochs(vec![(subnet, Epoch::FIRST)]),
+                };
+                self.out.tell_node(from, answer);
+            }
+            PeerMessage::EpochChange(change) => {
+                let is_news = self.directory.lacks(change.subnet(), change.config.epoch);
+                if change.subnet() == self.me.subnet {
+                    self.on_own_epoch_named(from, change.config.epoch);
+                    if is_news {
+                        self.on_own_epoch_shown(from, change);
+                    }
+                } else if is_news && change.is_genuine(self.directory.network()) {
+                    self.learn(change)
+                }
             }
             _ => {}
         }
@@ -195,7 +212,7 @@ impl Replica {
         }
     }
 
-    fn learn(&mut self, change: Arc<EpochChange>) {
+    pub(super) fn learn(&mut self, change: Arc<EpochChange>) {
         let subnet = change.subnet();
         tracing::info!(%subnet, epoch = %change.config.epoch, after = %change.certificate.header.height, "a subnet has a new epoch");
         Arc::make_mut(&mut self.directory).record(change.clone());
@@ -263,7 +280,7 @@ impl Replica {
         is_later
     }
 
-    fn work_on_keys(&mut self, task: KeyTask) {
+    pub(super) fn work_on_keys(&mut self, task: KeyTask) {
         match self.handover.key_store.clone() {
             Some(store) => self.out.work(Task::Keys(store, task)),
             None => self.out.halt("it has no key store, and so cannot follow a change of epoch".into()),

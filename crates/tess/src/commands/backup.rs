@@ -149,7 +149,9 @@ pub(crate) async fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
 pub(crate) async fn restore(args: &Restore, globals: &Globals) -> Result<Exit> {
     let config = Config::read(&args.config)?;
     let copied = tess_backup::Restore::open(&config, &args.folder)?.run()?;
-    globals.output().remark("If you restore every node of the subnet, run `tess realign` once they serve.");
+    globals.output().remark(
+        "Unless over f nodes of the subnet have kept their disks, run `tess realign` once it serves.",
+    );
     report(globals, &config.data, &copied, "checked and restored")
 }
 

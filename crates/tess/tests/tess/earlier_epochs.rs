@@ -1,13 +1,17 @@
 //! Bug 736 and rule `epoch.skipped`. A backup restores a subnet whose keys are of a later epoch.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
 use serde_json::json;
 use tess_cluster::{Fault, Options};
+use tess_protocol::epoch::EpochChange;
+use tess_protocol::{PROTOCOL_VERSION, decode, encode};
 
 use crate::members::{order, reshare, shows};
-use crate::net::{TIMEOUT, eventually, node};
+use crate::net::{SUBNET, TIMEOUT, eventually, node};
 use crate::restores::{HOMES, enter_epoch};
 use crate::site::{Leashed, Site, options};
 
@@ -192,7 +196,7 @@ async fn nodes_with_different_backups_or_none_go_on_from_the_newest() {
 async fn assert_node_0_stops_after_it_was_given_up(site: &Site) {
     site.restore(&[1, 2, 3], "safe");
     for index in 1..4 {
-        fs::remove_file(site.cluster.folder().data(node(index)).join("restored")).unwrap();
+        fs::write(site.cluster.folder().data(node(index)).join("do-not-wait-for-0.0"), "").unwrap();
     }
     start(site, &[1, 2, 3]);
     assert_eq!(site.add(1), 8);
@@ -282,17 +286,80 @@ async fn calls_cross_between_subnets_again_after_a_skip_and_a_realignment() {
     assert_eq!(site.json("read far count")["value"], 30);
 }
 
-#[tokio::test]
-async fn a_backup_of_another_chain_that_is_past_the_handover_is_refused() {
-    let site = backed_up(options()).await;
+/// Enters epoch 1, loses every machine, and restores them with the safe copies from before the resharing. The newer key folders
+/// stay beside them, as `new-keys`.
+async fn restore_with_keys_from_before_a_resharing(site: &Site) {
     let identities = HOMES.map(|home| fs::read(site.path(home).join("identity.json")).unwrap());
-    enter_epoch(&site, 1).await;
+    enter_epoch(site, 1).await;
+    await_erasure(site, &ALL).await;
     site.suffer(&ALL, Fault::Kill);
     for (home, identity) in HOMES.map(|home| site.path(home)).iter().zip(identities) {
         fs::rename(home.join("keys"), home.join("new-keys")).unwrap();
         fs::write(home.join("identity.json"), identity).unwrap();
     }
     site.restore(&ALL, "safe");
+}
+
+/// Bug 4001.
+#[tokio::test]
+async fn a_strangers_proof_of_a_lost_epoch_stops_no_node_and_the_new_calls_can_be_backed_up() {
+    let site = backed_up(options()).await;
+    restore_with_keys_from_before_a_resharing(&site).await;
+    start(&site, &ALL);
+    assert_eq!(site.add(100), 107);
+    let proof: EpochChange =
+        decode(&fs::read(site.path(HOMES[0]).join("new-keys/epoch-of-0")).unwrap()).unwrap();
+    let exchange = encode(&(0xe0u8, encode(&(PROTOCOL_VERSION, [SUBNET; 2], vec![proof]))));
+
+    for index in ALL {
+        let mut socket = TcpStream::connect(&site.addresses(index).peer).unwrap();
+        socket.write_all(&exchange).and_then(|()| socket.read_to_end(&mut Vec::new())).unwrap();
+    }
+
+    for index in ALL {
+        let log = || fs::read_to_string(site.cluster.folder().log(node(index))).unwrap();
+        eventually("the refusal", async || log().contains("keeps its own chain").then_some(())).await;
+    }
+    assert_eq!(site.add(1), 108);
+    site.back_up("later");
+    site.restore(&ALL, "later");
+    start(&site, &ALL);
+    assert_eq!(site.add(1), 109);
+}
+
+/// Bug 4000. The shares of the epoch that subnet 1 knows are lost, so these are the manual's steps for that.
+#[tokio::test]
+async fn a_subnet_without_the_shares_of_the_epoch_that_another_knows_waits_and_is_heard_again_after_a_resharing()
+ {
+    let site = Site::with_counter(Options { subnets: 2, ..options() }).await;
+    site.json("deploy probe.wasm --name far --subnet 1");
+    site.back_up("safe");
+    restore_with_keys_from_before_a_resharing(&site).await;
+    site.suffer(&ALL, Fault::Start);
+    let log = || fs::read_to_string(site.cluster.folder().log(node(0))).unwrap();
+    eventually("the reason", async || log().contains("this node has no shares").then_some(())).await;
+    shows(&site, 0, "tess_awaits_members", 1).await;
+
+    site.suffer(&ALL, Fault::Kill);
+    for index in ALL {
+        fs::write(site.cluster.folder().data(node(index)).join("do-not-wait-for-subnet-1"), "").unwrap();
+    }
+    start(&site, &ALL);
+    assert_eq!(site.add(100), 100);
+    enter_epoch(&site, 2).await;
+    site.json("realign 0");
+
+    let far = json!({ "subnet": 1, "tenant": 1, "number": 1 });
+    let message = json!({ "to": far, "method": "add", "args": "0500000000000000", "tag": 1, "then": "" });
+    site.json(&format!("call 0.1.1 run {}", json!([{ "Forward": message }])));
+    assert_eq!(site.json("read far count")["value"], 5);
+    assert_eq!(site.add(1), 101);
+}
+
+#[tokio::test]
+async fn a_backup_of_another_chain_that_is_past_the_handover_is_refused() {
+    let site = backed_up(options()).await;
+    restore_with_keys_from_before_a_resharing(&site).await;
     start(&site, &ALL);
     site.back_up("other");
     site.suffer(&[0], Fault::Kill);

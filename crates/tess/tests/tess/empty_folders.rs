@@ -15,6 +15,7 @@ use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE};
 use tess_protocol::{Call, CellId, Nonce, SignedCall, TenantId, encode};
 
 use crate::desk::Desk;
+use crate::members::shows;
 use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node, room};
 use crate::site::{Site, options};
 
@@ -94,6 +95,27 @@ fn a_node_waits_through_permits_that_are_expired_or_not_its_own_until_it_gets_a_
     }
 
     fs::write(desk.path(PERMIT), good).unwrap();
+    assert!(serves(&desk));
+}
+
+/// Bug 4045. Four nodes without permits hear each other, and so have logs by the time they get them.
+#[tokio::test]
+async fn nodes_that_have_run_together_without_their_permits_found_the_subnet_once_they_have_them() {
+    let (_room, desk) = (room().await, Desk::new());
+    let folder = Folder::create(desk.path(".tess"), &options()).unwrap();
+    let permits = [0, 1, 2, 3].map(|index| folder.data(node(index)).with_file_name(FoundingPermit::FILE));
+    permits.iter().for_each(|permit| fs::rename(permit, permit.with_extension("held")).unwrap());
+    let waiting = Cluster::open(folder.path(), options()).unwrap();
+    let has_log = |index: &u8| {
+        let mut files = fs::read_dir(folder.data(node(*index))).into_iter().flatten().flatten();
+        files.any(|it| it.file_name().to_string_lossy().starts_with("has-voted"))
+    };
+    // All but the first round's first maker measure their disks.
+    eventually("three logs", async || ((0..4).filter(has_log).count() >= 3).then_some(())).await;
+    drop(waiting);
+
+    permits.iter().for_each(|permit| fs::rename(permit.with_extension("held"), permit).unwrap());
+
     assert!(serves(&desk));
 }
 
@@ -252,7 +274,11 @@ async fn the_last_intact_node_stops_beside_a_second_chain_and_the_subnet_is_rest
         fs::remove_dir_all(data(index)).unwrap();
         assert!(Command::new("cp").arg("-r").args([data(3), data(index)]).status().unwrap().success());
         fs::write(data(index).join("owner.json"), owner).unwrap();
+        fs::write(data(index).join("restored"), "").unwrap();
     }
     site.suffer(&[0, 1, 2, 3], Fault::Start);
     assert_eq!(site.add(1), 491);
+    shows(&site, 3, "tess_suspects_restore", 1).await;
+    site.expect("realign 0", 0, "");
+    shows(&site, 3, "tess_suspects_restore", 0).await;
 }

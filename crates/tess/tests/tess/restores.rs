@@ -100,8 +100,9 @@ async fn restored_nodes_go_on_once_the_last_member_turns_out_to_be_empty() {
 async fn restored_nodes_can_be_told_that_a_member_is_gone_for_good() {
     let site = restored_beside_a_survivor().await;
     site.suffer(&[1, 2, 3], Fault::Kill);
-    (1..4)
-        .for_each(|index| fs::remove_file(site.cluster.folder().data(node(index)).join("restored")).unwrap());
+    (1..4).for_each(|index| {
+        fs::write(site.cluster.folder().data(node(index)).join("do-not-wait-for-0.0"), "").unwrap()
+    });
     site.suffer(&[1, 2, 3], Fault::Start);
     site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
