@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{Block, Height, Incarnation, NodeSet, keys};
+use tess_protocol::{Block, Height, Incarnation, NodeSet, Time, keys};
 use tess_state::State;
 
 use crate::layout::Rows;
@@ -36,17 +36,13 @@ struct Tally {
 }
 
 impl BlockContext {
-    /// To be called before any message runs. The subnet tolerates so many `faults`.
-    pub fn judge_maker(&mut self, block: &Block, faults: usize) {
+    /// To be called before any message runs. The block has come after this `pause`, and the subnet tolerates so many `faults`.
+    pub fn judge_maker(&mut self, block: &Block, pause: Duration, faults: usize) {
         if Incarnation::of(block).is_none() {
             return;
         }
         let vouches = block.maker_since == Height::GENESIS
             || block.maker_since <= self.state.read(&keys::cleared_restore()).unwrap_or_default();
-        let parent: Block = self.state.read(&keys::last_block()).unwrap_or_default();
-        // Until a maker's block has won a round, the chain is dated one tick apart from 1970 on, and has nothing to lose.
-        let pause =
-            if parent.time.0 > parent.height.0 { block.time.since(parent.time) } else { Duration::ZERO };
         if vouches && pause < PAUSE_MIN && !self.router.suspects_restore {
             return;
         }
@@ -94,6 +90,12 @@ impl BlockContext {
 }
 
 impl Router {
+    /// How long the chain has stood still before this block. Before its first block it has nothing to lose.
+    pub fn pause_before(&self, block: &Block) -> Duration {
+        let last = self.counters.time;
+        if last == Time::default() { Duration::ZERO } else { block.time.since(last) }
+    }
+
     /// Whether more blocks may soon end the suspicion, so that an idle subnet should make them at once.
     pub fn awaits_vouching(&self, state: &mut State, height: Height) -> bool {
         self.suspects_restore

@@ -346,8 +346,8 @@ async fn a_subnet_without_the_shares_of_the_epoch_that_another_knows_waits_and_i
     }
     start(&site, &ALL);
     assert_eq!(site.add(100), 100);
+    site.expect("realign 0", 0, "");
     enter_epoch(&site, 2).await;
-    site.json("realign 0");
 
     let far = json!({ "subnet": 1, "tenant": 1, "number": 1 });
     let message = json!({ "to": far, "method": "add", "args": "0500000000000000", "tag": 1, "then": "" });
