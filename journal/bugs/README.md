@@ -794,3 +794,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4221 | [a batch of erasures stopped a bridge's keyed calls](bug-4221-erasures-stopped-a-bridge.md) |
 | 4222 | [two bridges read a stopped one's store again for every call](bug-4222-a-stopped-store-was-read-for-ever.md) |
 | 4321 | [an acknowledgement that waited was signed over and over](bug-4321-acknowledgements-were-signed-over-and-over.md) |
+| 4240 | [a backup that succeeded held a chain that a restore had left](bug-4240-a-backup-of-a-lost-chain.md) |

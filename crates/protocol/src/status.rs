@@ -1,7 +1,7 @@
 //! What can be concluded from nodes' statuses.
 
 use crate::api::{Phase, Status};
-use crate::{Height, Subnet};
+use crate::{Height, Subnet, Time};
 
 impl Status {
     /// The first value of that name, however many a faulty node lists.
@@ -31,5 +31,14 @@ impl Subnet {
         let mut heights = Vec::from_iter(counted.map(|status| status.finalized));
         heights.sort_unstable();
         heights.get(self.quorum() - 1).copied()
+    }
+
+    /// Rule `backup.complete`. A block time that the members' own chain had reached by this height. More than f of the statuses
+    /// show it, since a liar may keep the certificates of a chain that a restore has left.
+    pub fn time_reached_by(&self, height: Height, statuses: &[Status]) -> Time {
+        let headers = statuses.iter().filter_map(|status| Some(status.certificate?.header));
+        let mut times = Vec::from_iter(headers.filter(|it| it.height <= height).map(|it| it.time));
+        times.sort_unstable();
+        times.into_iter().nth_back(self.faults()).unwrap_or_default()
     }
 }

@@ -3,6 +3,9 @@
 //! **`backup.complete`.** A backup that succeeds holds every call that was saved before it began, even if its
 //! source lags or lies. For that it must reach n - f nodes. Otherwise it copies the state all the same, and
 //! fails.
+//!
+//! The source may also hold a chain that a restore has left, with genuine certificates. So the state's height
+//! and its time must both lie between those that the members show before the copy and after it.
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -15,9 +18,10 @@ use tess_backup::Copied;
 use tess_ceremony::SignedGenesis;
 use tess_client::{ConnectionPool, Options, Verifier};
 use tess_node::{Config, read_network};
-use tess_protocol::{Height, Network, SubnetId};
+use tess_protocol::api::Status;
+use tess_protocol::{Header, Height, Network, SubnetId, Time};
 use tess_session::text::{certified, count};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Globals;
 use crate::output::Exit;
@@ -58,13 +62,18 @@ pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
     // In a disaster an old state is worth copying, but a schedule that names this node must not take it for a fresh one.
     let copied =
         learning_subnets(&pool, |network| tess_backup::export(network, &args.from, &args.folder)).await?;
+    let header = copied.certificate.header;
     let (trouble, advice) = match needed {
-        Some(height) if copied.certificate.header.height >= height => {
-            return report(globals, &args.folder, &copied, "fetched");
-        }
-        Some(height) => {
+        Some(Saved { height, .. }) if header.height < height => {
             (format!("the node is behind its subnet, which had reached height {height}"), "Name another node")
         }
+        Some(Saved { time, .. }) if header.time >= time && members_have_reached(&pool, header).await => {
+            return report(globals, &args.folder, &copied, "fetched");
+        }
+        Some(_) => (
+            "the subnet's members do not show that the node is on their chain, which a restore may have changed".into(),
+            "Back up another node, to a new folder",
+        ),
         None => (
             "too few of the node's subnet serve, or can be reached at their API ports".into(),
             "`tess status` shows which",
@@ -77,9 +86,15 @@ pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
     )
 }
 
+/// A state of the members' chain holds every saved call if it has reached this height. It has then reached this time too.
+struct Saved {
+    height: Height,
+    time: Time,
+}
+
 /// Learns from a quorum which height covers all calls that have been saved so far, and waits for the source to reach it. Its own word
 /// is not enough, since it may be cut off and not know that yet. Returns that height, if it is known before the timeout.
-async fn await_saved_calls(pool: &ConnectionPool, admin: &str) -> Result<Option<Height>> {
+async fn await_saved_calls(pool: &ConnectionPool, admin: &str) -> Result<Option<Saved>> {
     let deadline = Instant::now() + pool.timeout();
     let id = loop {
         match learning_subnets(pool, |network| tess_backup::subnet_of(network, admin)).await? {
@@ -109,11 +124,8 @@ async fn await_quorum(
     id: SubnetId,
     admin: &str,
     deadline: Instant,
-) -> Result<Option<Height>> {
-    let pool = ConnectionPool::sharing(
-        pool.verifier().clone(),
-        Options { timeout: pool.timeout(), ..Options::default() },
-    );
+) -> Result<Option<Saved>> {
+    let pool = present_members(pool);
     let (network, subnet) = (pool.network(), &pool.network().subnets[usize::from(id.0)]);
     let first_recovered = async |node| loop {
         match pool.status(node).await {
@@ -131,10 +143,36 @@ async fn await_quorum(
         }
         let needed = subnet.saved_height_bound(&statuses);
         if needed.map_or(Ok(false), |height| tess_backup::reserve(admin, height))? || next_poll >= deadline {
-            return Ok(needed);
+            return Ok(needed.map(|height| Saved { height, time: subnet.time_reached_by(height, &statuses) }));
         }
         sleep_until(next_poll).await;
     }
+}
+
+/// Whether more of the members than can lie show, within the timeout, a certificate that is as high and as late.
+async fn members_have_reached(pool: &ConnectionPool, Header { subnet, height, time, .. }: Header) -> bool {
+    let pool = present_members(pool);
+    let shows_it = |status: Status| {
+        status.certificate.is_some_and(|it| it.header.height >= height && it.header.time >= time)
+    };
+    let await_member = async |node| {
+        while !pool.status(node).await.is_ok_and(shows_it) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let members = pool.network().nodes().filter(|node| node.subnet == subnet);
+    let enough = pool.network().subnets[usize::from(subnet.0)].faults() + 1;
+    timeout(pool.timeout(), FuturesUnordered::from_iter(members.map(await_member)).take(enough).count())
+        .await
+        .is_ok()
+}
+
+/// A new pool, which dials the members that `pool` has learned of by now.
+fn present_members(pool: &ConnectionPool) -> ConnectionPool {
+    ConnectionPool::sharing(
+        pool.verifier().clone(),
+        Options { timeout: pool.timeout(), ..Options::default() },
+    )
 }
 
 pub(crate) async fn verify(args: Verify, globals: &Globals) -> Result<Exit> {

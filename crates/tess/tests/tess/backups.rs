@@ -2,13 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use tess_cluster::Fault;
-use tess_protocol::PROTOCOL_VERSION;
+use tess_cluster::{Fault, Options};
+use tess_node::DataFolder;
+use tess_protocol::{PROTOCOL_VERSION, decode, encode};
+use tess_replica::PeerMessage;
+use tess_state::State;
 
+use crate::net::TESS;
 use crate::repairs::flip_a_bit;
 use crate::site::{Site, options};
 
@@ -185,28 +190,49 @@ async fn a_refresh_that_succeeds_leaves_nothing_of_an_interrupted_one() {
     }
 }
 
-/// An admin port that is the node's in all but the protocol version in its metrics.
-fn port_of_an_older_release(site: &Site) -> String {
-    let (address, admin) = (site.free_address(), site.admin(0));
+/// An admin port that offers the state in that backup, and says that it runs this protocol version.
+fn false_source(site: &Site, backup: &str, version: u16) -> String {
+    let (address, folder) = (site.free_address(), DataFolder::read_only(&site.path(backup)).unwrap());
     let listener = TcpListener::bind(&address).unwrap();
     std::thread::spawn(move || {
-        for mut client in listener.incoming().flatten() {
-            let mut start = [0; "POST /metrics".len()];
-            client.read_exact(&mut start).unwrap();
-            let (mut node, mut reply) = (TcpStream::connect(&admin).unwrap(), Vec::new());
-            node.write_all(&start).unwrap();
-            let (mut from, mut to) = (client.try_clone().unwrap(), node.try_clone().unwrap());
-            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
-            node.read_to_end(&mut reply).unwrap();
-            if start.ends_with(b"/metrics") {
-                let [ours, older] =
-                    [0, 1].map(|less| format!("tess_protocol_version {}", PROTOCOL_VERSION - less));
-                reply = String::from_utf8(reply).unwrap().replace(&ours, &older).into();
-            }
-            client.write_all(&reply).and_then(|()| client.shutdown(Shutdown::Both)).unwrap();
+        let (mut state, saved) = State::open(Arc::new(folder), 1 << 24).unwrap();
+        let offer = PeerMessage::Snapshots(vec![decode(&saved.unwrap().note).unwrap()]);
+        for mut client in listener.incoming().flatten().map(BufReader::new) {
+            let head =
+                Vec::from_iter(client.by_ref().lines().map(Result::unwrap).take_while(|it| !it.is_empty()));
+            let length = head.iter().find_map(|it| it.strip_prefix("Content-Length: ")).unwrap();
+            let mut question = vec![0; length.parse().unwrap()];
+            client.read_exact(&mut question).unwrap();
+            let answer = match (head[0].split(' ').nth(1).unwrap(), decode(&question)) {
+                ("/metrics", _) => format!("tess_protocol_version {version}\n").into(),
+                ("/epochs", _) => encode(&0_u32),
+                (_, Ok(PeerMessage::FetchPiece(request))) => {
+                    encode(&PeerMessage::Piece(state.serve(&request)))
+                }
+                _ => encode(&offer),
+            };
+            client.get_mut().write_all(&[b"HTTP/1.0 200 OK\r\n\r\n", &answer[..]].concat()).unwrap();
         }
     });
     address
+}
+
+/// Bug 4240. The lost chain is higher than the present one.
+#[tokio::test]
+async fn a_backup_of_a_chain_that_a_restore_has_left_is_no_success() {
+    let site = Site::with_counter(Options { nodes: 1, admin: true, ..Options::new(TESS) }).await;
+    site.back_up("weekly");
+    (0..60).for_each(|_| _ = site.add(0));
+    site.back_up("lost");
+    site.restore(&[0], "weekly");
+    site.suffer(&[0], Fault::Start);
+    site.forget_heights();
+    site.add(1000);
+
+    let source = false_source(&site, "lost", PROTOCOL_VERSION);
+    site.expect(&format!("backup new --from {source}"), 1, "which a restore may have changed");
+
+    site.back_up("sound");
 }
 
 /// Bug 4063.
@@ -214,12 +240,13 @@ fn port_of_an_older_release(site: &Site) -> String {
 async fn a_backup_of_a_node_that_runs_an_older_release_is_refused_before_anything_is_written() {
     let site = Site::with_counter(options()).await;
     site.back_up("safe");
+    site.add(1);
+    site.back_up("later");
     let files = || {
         let paths = fs::read_dir(site.path("safe")).unwrap().map(|it| it.unwrap().path());
         BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
     };
-    let (before, older) = (files(), port_of_an_older_release(&site));
-    site.add(1);
+    let (before, older) = (files(), false_source(&site, "later", PROTOCOL_VERSION - 1));
 
     for folder in ["safe", "new"] {
         site.expect(&format!("backup {folder} --from {older}"), 1, "Use that release's `tess`");
