@@ -78,7 +78,8 @@ async fn try_once(session: &Session, file: &Path, while_running: bool) -> Result
         );
     }
 
-    let index = Index { network: session.pool.network().id, tenant: session.tenant, is_settled, subnets };
+    let (network, left_out) = (session.pool.network().id, session.left_out());
+    let index = Index { network, tenant: session.tenant, is_settled, subnets, left_out };
     let bytes = writer.into_inner().finish(&index, file)?;
     let heights = BTreeMap::from_iter(index.subnets.iter().map(|it| (it.subnet, it.height)));
     Ok(Exported { summary: index.summary(), bytes, heights })

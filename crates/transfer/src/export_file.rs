@@ -11,17 +11,17 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tempfile::NamedTempFile;
 use tess_crypto::Hash;
-use tess_protocol::catalog::Family;
 use tess_protocol::import::{Departure, INSTALMENT_PARTS_MAX, Lineage, Part, Phase};
 use tess_protocol::{
-    Height, LastIncarnations, NetworkId, PassPolicy, SubnetId, TenantId, Time, TimeGaps, decode, encode,
+    Height, LastIncarnations, NetworkId, SubnetId, TenantId, Time, TimeGaps, decode, encode,
 };
 
 const MAGIC: &[u8] = b"tess export\n";
-const FORMAT: u16 = 4;
+const FORMAT: u16 = 5;
 const FIRST_FORMAT_WITH_LINEAGES: u16 = 2;
 const FIRST_FORMAT_WITH_GAPS: u16 = 3;
 const FIRST_FORMAT_WITH_NONCES: u16 = 4;
+const FIRST_FORMAT_WITH_LEFT_OUT: u16 = 5;
 const START_BYTES: usize = MAGIC.len() + size_of_val(&FORMAT);
 /// The index's offset, and the hash of all before it.
 const END_BYTES: u64 = 8 + 32;
@@ -37,6 +37,9 @@ pub(crate) struct Index {
     /// Whether no work was under way, so that the subnets' parts fit together and lack nothing.
     pub(crate) is_settled: bool,
     pub(crate) subnets: Vec<Contents>,
+    /// The subnets that were down, and that the exporter took to have no cell. The file has them last.
+    #[borsh(skip)]
+    pub(crate) left_out: Vec<SubnetId>,
 }
 
 /// What the file has of one subnet.
@@ -152,7 +155,7 @@ impl Writer {
     pub(crate) fn finish(mut self, index: &Index, path: &Path) -> Result<u64> {
         let pasts = Vec::from_iter(index.subnets.iter().map(|it| (encode(&it.lineage), &it.gaps)));
         let incarnations = Vec::from_iter(index.subnets.iter().map(|it| &it.incarnations));
-        let Span { offset, .. } = self.append(&encode(&(index, pasts, incarnations)))?;
+        let Span { offset, .. } = self.append(&encode(&(index, pasts, incarnations, &index.left_out)))?;
         self.append(&encode(&offset))?;
         self.append(self.hasher.clone().finalize().as_bytes())?;
         self.end_sync()?;
@@ -230,29 +233,6 @@ impl Export {
         read(&self.file, span)
     }
 
-    /// That of the first subnet which had one.
-    pub(crate) fn pass_policy(&self) -> Result<Option<PassPolicy>> {
-        for frame in self.index.subnets.iter().filter_map(|it| it.frames.last()) {
-            if let Some(Part::End(policy @ Some(_))) = self.parts(frame)?.pop() {
-                return Ok(policy);
-            }
-        }
-        Ok(None)
-    }
-
-    /// Each as the first subnet that had it.
-    pub(crate) fn families(&self) -> Result<BTreeMap<String, Family>> {
-        let mut families = BTreeMap::new();
-        for contents in &self.index.subnets {
-            for part in self.parts_of(contents, Phase::Cells)? {
-                if let Part::Family(name, family) = part {
-                    families.entry(name).or_insert(family);
-                }
-            }
-        }
-        Ok(families)
-    }
-
     pub(crate) fn parts_of(&self, contents: &Contents, phase: Phase) -> Result<Vec<Part>> {
         let frames = contents.frames.iter().filter(|it| it.phase == phase);
         Ok(frames.map(|frame| self.parts(frame)).collect::<Result<Vec<_>>>()?.concat())
@@ -296,8 +276,11 @@ impl Index {
                 index
                     .subnets
                     .iter_mut()
-                    .zip(decode::<Vec<_>>(bytes)?)
+                    .zip(Vec::deserialize(&mut bytes)?)
                     .for_each(|(it, last)| it.incarnations = last);
+            }
+            if format >= FIRST_FORMAT_WITH_LEFT_OUT {
+                index.left_out = decode(bytes)?;
             }
         } else if format >= FIRST_FORMAT_WITH_LINEAGES {
             for (contents, departures) in index.subnets.iter_mut().zip(decode::<Vec<Vec<Departure>>>(bytes)?)
@@ -308,10 +291,11 @@ impl Index {
         Ok(index)
     }
 
-    /// It is the same for two exports of the same contents, from any network.
+    /// It is the same for two exports of the same contents, from any network. A subnet without cells does not count, since an
+    /// import gives the families to every subnet that has the tenant.
     fn digest(&self) -> String {
         let digests =
-            Vec::from_iter(self.subnets.iter().filter(|it| !it.is_empty()).map(|it| (it.subnet, it.digest)));
+            Vec::from_iter(self.subnets.iter().filter(|it| it.cells > 0).map(|it| (it.subnet, it.digest)));
         Hash::of(&encode(&digests)).to_string()[..16].into()
     }
 
@@ -329,13 +313,20 @@ mod tests {
     fn lineages_of_version_14_are_read_from_an_export_and_from_a_row() {
         let (network, height) = (NetworkId([7; 8]), Height(9));
         let (old, subnets) = (vec![(network, height)], vec![Contents::default(), Contents::default()]);
-        let index = Index { network, tenant: TenantId(1), is_settled: true, subnets };
+        let index = Index { network, tenant: TenantId(1), is_settled: true, subnets, left_out: Vec::new() };
 
         let read = Index::decode(2, &encode(&(index, vec![&old, &old]))).unwrap();
 
         let lineage = Lineage(vec![Departure { network, height, ..Departure::default() }]);
         assert_eq!(Vec::from_iter(read.subnets.iter().map(|it| &it.lineage)), [&lineage; 2]);
         assert_eq!(decode::<Lineage>(&encode(&old)).unwrap(), lineage);
+    }
+
+    /// Bug 4246. An older `tess` must refuse a file before its import meets a part that it cannot read.
+    #[test]
+    fn a_new_kind_of_part_needs_a_new_format() {
+        let is_a_kind = |tag: &u8| Part::deserialize(&mut &[&[*tag], &[0; 200][..]].concat()[..]).is_ok();
+        assert_eq!(((0..u8::MAX).rfind(is_a_kind), FORMAT), (Some(10), 5));
     }
 
     #[test]

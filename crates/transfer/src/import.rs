@@ -1,6 +1,6 @@
 //! Loads an export into a tenant, in steps that all its subnets take together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
@@ -15,12 +15,14 @@ use tess_session::{Session, on_each};
 
 use crate::cut::await_time;
 use crate::export_file::{Contents, Export, Summary};
+use crate::shared::Shared;
 use crate::subnet::SubnetReader;
 
 /// A subnet that takes part in the import. All that have admitted the tenant do.
 struct Destination<'a> {
     session: &'a Session,
     export: &'a Export,
+    shared: &'a Shared,
     subnet: SubnetId,
     manager: Manager,
     /// `None` if the tenant did not have this subnet on the old network.
@@ -29,14 +31,23 @@ struct Destination<'a> {
     earlier: Option<Import>,
 }
 
+/// A finished import.
+pub struct Imported {
+    pub summary: Summary,
+    /// The families that some subnet could not be given, since the file lacks their module.
+    pub unset_families: BTreeSet<String>,
+}
+
 /// Loads `export` into the session's tenant, or goes on with that. Returns `None` if its import had ended before.
-/// `origin` is only for a file that does not record the tenant's first network. The caller must have the turn of the session's key.
+/// `origin` is only for a file that does not record the tenant's first network. `without` must have each subnet that the export left
+/// out. The caller must have the turn of the session's key.
 pub async fn import(
     session: &Session,
     export: &Export,
     origin: Option<NetworkId>,
+    without: &[SubnetId],
     on_frame: impl Fn(),
-) -> Result<Option<Summary>> {
+) -> Result<Option<Imported>> {
     let index = &export.index;
     ensure!(
         index.tenant == session.tenant,
@@ -48,7 +59,19 @@ pub async fn import(
         "nothing was changed: the export is of this very network, whose old calls could run again in its cells"
     );
     check_origin(export, origin)?;
-    let subnets = session.subnets().await?;
+    if let Some(subnet) = index.left_out.iter().find(|it| !without.contains(it)) {
+        anyhow::bail!(
+            "nothing was changed: subnet {subnet} was down at the export, so the file lacks any cell that the tenant had there, and a \
+             tenant takes only one import. Export it again once that subnet is back. If it had no cell there, add `--without-subnet {subnet}`"
+        );
+    }
+    let (subnets, shared) = (session.subnets().await?, &Shared::of(export)?);
+    for subnet in shared.homes() {
+        ensure!(
+            subnets.contains(&subnet),
+            "nothing was changed: the export needs a subnet {subnet}, on which a family lives"
+        );
+    }
     for Contents { subnet, .. } in index.subnets.iter().filter(|it| !it.is_empty()) {
         ensure!(subnets.contains(subnet), "nothing was changed: the export needs a subnet {subnet}");
     }
@@ -60,7 +83,7 @@ pub async fn import(
     // A subnet that has admitted the tenant since must not be able to hold up such an import.
     let may_join = !try_join_all(subnets.iter().map(look)).await?.contains(&true);
     let find = async |subnet| {
-        Destination::find(session, export, subnet, may_join).await.with_context(|| unchanged(subnet))
+        Destination::find(session, export, shared, subnet, may_join).await.with_context(|| unchanged(subnet))
     };
     let mut all = Vec::from_iter(try_join_all(subnets.into_iter().map(find)).await?.into_iter().flatten());
     try_join_all(all.iter_mut().map(Destination::finish_abandoning)).await?;
@@ -79,7 +102,9 @@ pub async fn import(
         on_all(&all, Destination::compare).await?;
     }
     on_all(&all, async |it| Ok(it.manager.end_import().await.map(drop)?)).await?;
-    Ok(Some(index.summary()))
+    let further = all.iter().filter(|it| it.contents.is_none());
+    let unset_families = further.flat_map(|it| shared.without_module(it.subnet)).cloned().collect();
+    Ok(Some(Imported { summary: index.summary(), unset_families }))
 }
 
 /// Outboxes' keys name the tenant's origin, so a wrong guess at it would have open entries charged twice.
@@ -114,6 +139,7 @@ impl<'a> Destination<'a> {
     async fn find(
         session: &'a Session,
         export: &'a Export,
+        shared: &'a Shared,
         subnet: SubnetId,
         may_join: bool,
     ) -> Result<Option<Self>> {
@@ -123,6 +149,7 @@ impl<'a> Destination<'a> {
             .await
             .context("this network's clock is behind the export's")?;
         let takes_part = contents.is_some_and(|it| !it.is_empty())
+            || contents.is_none() && shared.homes().contains(&subnet)
             || session.manager(subnet).import().await?.is_some()
             || may_join && session.manager(subnet).tenant().await?.is_some();
         if !takes_part {
@@ -130,7 +157,15 @@ impl<'a> Destination<'a> {
         }
         let manager = session.owners_manager(subnet).await?;
         manager.fill_gaps().await?;
-        Ok(Some(Self { session, export, subnet, contents, earlier: manager.import().await?, manager }))
+        Ok(Some(Self {
+            session,
+            export,
+            shared,
+            subnet,
+            contents,
+            earlier: manager.import().await?,
+            manager,
+        }))
     }
 
     fn had_ended(&self) -> bool {
@@ -206,7 +241,7 @@ impl<'a> Destination<'a> {
             return Ok(());
         }
         let Some(contents) = self.contents else {
-            return if phase == Phase::Opening { self.load_further_subnet().await } else { Ok(()) };
+            return self.load_further_subnet(phase).await;
         };
         for module in contents.modules.iter().filter(|_| phase == Phase::Contents) {
             manager.deploy(&export.module(*module)?).await?;
@@ -235,15 +270,25 @@ impl<'a> Destination<'a> {
     }
 
     /// A subnet that the file lacks gets what a tenant has on all of its subnets: the families, and the pass policy unless the owner has set one there.
-    async fn load_further_subnet(&self) -> Result<()> {
-        let Session { pool, client, tenant, .. } = self.session;
-        let own =
-            pool.read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))]).await?;
-        let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
-        // A family that names this subnet had no module there.
-        let families = self.export.families()?.into_iter().filter(|(_, it)| !it.lives_on(self.subnet));
-        let end = Part::End(own.or(self.export.pass_policy()?));
-        let parts = families.map(|(name, family)| Part::Family(name, family)).chain([end]);
+    /// The families come before any subnet has a cell, so that the import can still be abandoned if they do not fit.
+    async fn load_further_subnet(&self, phase: Phase) -> Result<()> {
+        let (Session { pool, client, tenant, .. }, mut parts) =
+            (self.session, self.shared.parts_for(self.subnet));
+        match phase {
+            Phase::Contents => {
+                for module in self.shared.modules_for(self.subnet) {
+                    self.manager.deploy(&self.export.module(module)?).await?;
+                }
+            }
+            Phase::Cells => return Ok(()),
+            Phase::Opening => {
+                let own = pool
+                    .read(Some(client), self.subnet, vec![KeyRange::only(keys::pass_policy(*tenant))])
+                    .await?;
+                let own = own.pages[0].entries.first().map(|(_, row)| decode(row)).transpose()?;
+                parts.push(Part::End(own.or(self.shared.pass_policy)));
+            }
+        }
         let instalments = (0..).zip(parts).map(|(first, part)| Instalment {
             export: self.export.hash,
             first,

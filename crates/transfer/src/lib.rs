@@ -7,8 +7,9 @@ mod cut;
 mod export;
 mod export_file;
 mod import;
+mod shared;
 mod subnet;
 
 pub use self::export::{Exported, export};
 pub use self::export_file::{Export, Summary};
-pub use self::import::{abandon_import, import};
+pub use self::import::{Imported, abandon_import, import};

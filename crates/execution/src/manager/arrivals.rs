@@ -105,8 +105,11 @@ impl Runner<'_> {
         if ownership != Ownership::sole(delegate) {
             self.set_ownership(id, &ownership);
         }
-        // One that does not fit the quota is left out, and then no cell fits either.
+        // The quota may rise later, and the families will not come again, so they need no room. Only one that lives here can
+        // fail, if a restore has lost its module, and `tess realign` names that.
+        let quota = std::mem::replace(&mut self.ctx().account(id).terms.quotas.storage_bytes, u64::MAX);
         families.into_iter().for_each(|family| _ = self.set_family(CellId::manager(here, id), family));
+        self.ctx().account(id).terms.quotas.storage_bytes = quota;
         Ok(false)
     }
 

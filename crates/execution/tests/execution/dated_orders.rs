@@ -264,6 +264,27 @@ fn a_subnet_that_takes_orders_late_ends_with_the_settings_of_one_that_took_them_
     }
 }
 
+/// Bug 4064.
+#[test]
+fn a_tenant_that_arrives_without_storage_has_its_families() {
+    let (mut net, mut without_storage) = (shop_on_the_first_subnet(), admit(SHOP, ALICE));
+    assert!(net.grants_bytes(ALICE, manager(0, SHOP), DEPLOY, &PROBE));
+    let family =
+        Family { subnets: vec![SubnetId(0)], module: tess_crypto::Hash::of(&PROBE), ..Family::default() };
+    assert!(net.grants(
+        ALICE,
+        manager(0, SHOP),
+        SET_FAMILY,
+        &SetFamily { name: "lot".into(), family: Some(family.clone()) }
+    ));
+    without_storage.tenant.quotas.storage_bytes = 0;
+
+    assert!(net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &without_storage));
+
+    assert_eq!(net.values::<Family>(1, Family::key(SHOP, "lot")), [family]);
+    assert_eq!(net.shop(1).terms, without_storage.tenant);
+}
+
 /// What is left of bug 2024. The deletion goes to every subnet that has the tenant, while a copy is on its way to another.
 #[test]
 #[should_panic(expected = "bug 2024")]

@@ -7,9 +7,9 @@ use anyhow::{Result, bail, ensure};
 use hex::FromHex;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use serde_json::json;
-use tess_protocol::NetworkId;
+use tess_protocol::{NetworkId, SubnetId};
 use tess_session::text::count;
-use tess_transfer::{Export, Exported, Summary};
+use tess_transfer::{Export, Exported, Imported, Summary};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Globals;
@@ -38,6 +38,9 @@ pub(crate) struct ImportArgs {
     /// Only for a file that version 13 wrote: the id of the first network that the tenant was on
     #[arg(long, value_name = "NETWORK", conflicts_with = "abandon", value_parser = |text: &str| FromHex::from_hex(text).map(NetworkId))]
     origin: Option<NetworkId>,
+    /// Take a file that was exported without this subnet, as if the tenant had no cell there. Repeat it for several
+    #[arg(long, value_name = "N", conflicts_with = "abandon")]
+    without_subnet: Vec<u16>,
 }
 
 pub(crate) async fn export(
@@ -47,15 +50,8 @@ pub(crate) async fn export(
     ensure!(!file.exists(), "{} exists already", file.display());
     let session = Session::open_to_look(globals).await?;
     without.apply(&session).await;
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    // A signal must not end the process before the unfinished file has been removed.
-    let exported = tokio::select! {
-        exported = tess_transfer::export(&session, &file, while_running) => {
-            Some(exported.inspect_err(|error| without.suggest(*session.output, error))?)
-        }
-        _ = interrupt.recv() => None,
-        _ = terminate.recv() => None,
-    };
+    let exported = unless_interrupted(tess_transfer::export(&session, &file, while_running)).await;
+    let exported = exported.inspect_err(|error| without.suggest(*session.output, error))?;
     let Some(Exported { summary: Summary { cells, rows, digest, is_settled }, bytes, heights }) = exported
     else {
         bail!("nothing was written: the export was interrupted")
@@ -69,6 +65,16 @@ pub(crate) async fn export(
     Ok(Exit::Done)
 }
 
+/// `None` after Ctrl-C or SIGTERM, which must not end the process before the work's unfinished files have been removed.
+pub(crate) async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        outcome = work => outcome.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+    }
+}
+
 pub(crate) async fn import(args: ImportArgs, globals: &Globals) -> Result<Exit> {
     let export = args.file.as_deref().map(Export::open).transpose()?;
     let session = Session::open(globals).await?;
@@ -76,9 +82,12 @@ pub(crate) async fn import(args: ImportArgs, globals: &Globals) -> Result<Exit> 
     let Some(export) = export else { return abandon(&session).await };
 
     let progress = if globals.json { ProgressBar::hidden() } else { ProgressBar::new(export.frames()) };
-    let imported = tess_transfer::import(&session, &export, args.origin, || progress.inc(1)).await?;
+    let without = Vec::from_iter(args.without_subnet.into_iter().map(SubnetId));
+    let imported =
+        tess_transfer::import(&session, &export, args.origin, &without, || progress.inc(1)).await?;
     progress.finish_and_clear();
-    let Some(Summary { cells, rows, digest, is_settled }) = imported else {
+    let Some(Imported { summary: Summary { cells, rows, digest, is_settled }, unset_families }) = imported
+    else {
         let text = "Nothing was changed: this file's import has ended already, and a tenant takes only one.";
         session.output.result(json!({ "action": "unchanged" }), text);
         return Ok(Exit::Done);
@@ -87,14 +96,20 @@ pub(crate) async fn import(args: ImportArgs, globals: &Globals) -> Result<Exit> 
         session.output.remark("warning: the export was made with --while-running, so the work that was under way will never finish");
     }
     session.output.result(
-        json!({ "cells": cells, "rows": rows, "is_settled": is_settled, "digest": digest }),
+        json!({ "cells": cells, "rows": rows, "is_settled": is_settled, "digest": digest, "unset_families": unset_families }),
         format!(
             "Imported {} with {} rows. Their digest is {digest}.",
             count(cells as usize, "cell"),
             HumanCount(rows)
         ),
     );
-    Ok(Exit::Done)
+    for name in &unset_families {
+        session.output.remark(format!(
+            "Family {name} lived only on subnets that the export left out, so the file lacks its module. It can have no member until \
+             you run `tess family SOURCE --name {name}`."
+        ));
+    }
+    Ok(if unset_families.is_empty() { Exit::Done } else { Exit::CertifiedNo })
 }
 
 async fn abandon(session: &Session) -> Result<Exit> {
