@@ -1,8 +1,8 @@
 //! The server's TLS certificate, which can be replaced while it runs.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::ServerConfig;
@@ -14,13 +14,22 @@ use rustls::sign::CertifiedKey;
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
+use crate::process::read_text;
 use crate::transport::HTTP2;
 
 /// Why a certificate and its key cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
+    #[error("cannot read {} as text. It must be in PEM, and not in DER", .0.display())]
+    Text(PathBuf, #[source] io::Error),
     #[error("no PEM certificates in {}", .0.display())]
     Certificate(PathBuf, #[source] pem::Error),
+    #[error(
+        "not all of {} is PEM certificates. Each BEGIN CERTIFICATE and END CERTIFICATE must have a line of its own, with no indent or \
+         byte order mark, and joined files must have one encoding",
+        .0.display()
+    )]
+    Incomplete(PathBuf),
     #[error("no PEM private key in {}", .0.display())]
     Key(PathBuf, #[source] pem::Error),
     #[error("the certificate and the key do not belong together")]
@@ -42,11 +51,21 @@ pub struct ServerCertificate {
 impl CertificateBytes {
     /// Both files are in PEM.
     pub fn read(chain_file: &Path, key_file: &Path) -> Result<Self, TlsError> {
-        let chain = CertificateDer::pem_file_iter(chain_file)
-            .and_then(|chain| chain.map(|it| Ok(it?.to_vec())).collect())
+        let read = |file: &Path| read_text(file).map_err(|error| TlsError::Text(file.into(), error));
+        let text = read(chain_file)?;
+        let chain = CertificateDer::pem_slice_iter(text.as_bytes()).map(|it| Ok(it?.to_vec()));
+        let chain: Vec<_> = chain
+            .collect::<Result<_, _>>()
             .map_err(|error| TlsError::Certificate(chain_file.into(), error))?;
-        let key =
-            PrivateKeyDer::from_pem_file(key_file).map_err(|error| TlsError::Key(key_file.into(), error))?;
+        // The parser passes over what it cannot read, and a chain that lacks its issuer fails only in the clients.
+        if chain.is_empty()
+            || text.matches("CERTIFICATE-----").count() != 2 * chain.len()
+            || text.contains('\0')
+        {
+            return Err(TlsError::Incomplete(chain_file.into()));
+        }
+        let key = PrivateKeyDer::from_pem_slice(read(key_file)?.as_bytes())
+            .map_err(|error| TlsError::Key(key_file.into(), error))?;
         Ok(Self { chain, key: key.secret_der().into() })
     }
 
@@ -117,5 +136,46 @@ impl ResolvesServerCert for ServerCertificate {
 impl fmt::Debug for ServerCertificate {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.debug_struct("ServerCertificate").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 4066.
+    #[test]
+    fn a_chain_is_read_whole_or_refused() {
+        let pem =
+            |label: &str, body: &str| format!("-----BEGIN {label}-----\n{body}\n-----END {label}-----\n");
+        let (leaf, issuer) = (pem("CERTIFICATE", "AAAA"), pem("CERTIFICATE", "BBBB"));
+        let utf_16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        let folder = tempfile::tempdir().unwrap();
+        let [chain, key] = ["chain.pem", "key.pem"].map(|name| folder.path().join(name));
+        std::fs::write(&key, format!("\u{feff}{}", pem("PRIVATE KEY", "CCCC"))).unwrap();
+        let count = |bytes: &[u8]| {
+            std::fs::write(&chain, bytes).unwrap();
+            CertificateBytes::read(&chain, &key).map(|it| it.chain.len()).ok()
+        };
+
+        let both = format!("{leaf}subject=issuer\n{issuer}");
+        for text in
+            [both.clone(), both.replace('\n', "\r\n"), format!("\u{feff}{both}"), both.trim_end().into()]
+        {
+            assert_eq!(count(text.as_bytes()), Some(2), "{text:?}");
+        }
+        assert_eq!(count(&utf_16(&format!("\u{feff}{both}"))), Some(2));
+        for text in [
+            format!("{}{issuer}", leaf.trim_end()),
+            format!("{leaf}\u{feff}{issuer}"),
+            format!("{leaf}  {issuer}"),
+            format!("{leaf}{}", pem("TRUSTED CERTIFICATE", "BBBB")),
+            format!("{leaf}{}", &issuer[..35]),
+            String::new(),
+        ] {
+            assert_eq!(count(text.as_bytes()), None, "{text:?}");
+        }
+        assert_eq!(count(&[leaf.as_bytes(), &utf_16(&issuer)].concat()), None);
+        assert_eq!(count(&[0x30, 0x82, 1, 0]), None);
     }
 }
