@@ -3,6 +3,8 @@
 use std::fs;
 use std::net::TcpStream;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rustix::process::{self, Resource, Rlimit};
@@ -51,14 +53,21 @@ pub(crate) fn check_room(count: usize, subnets: usize, subnet_nodes: usize) -> R
     Ok(())
 }
 
+/// The nodes of a launcher that has just been killed keep their ports until the system has freed their memory.
+const PORT_WAIT: Duration = Duration::from_secs(5);
+
 /// By connecting, because a port that we bound could live on for a moment in another thread's new child.
 pub(crate) fn check_ports(folder: &Folder, node: NodeId, with_admin: bool) -> Result<()> {
     let (addresses, admin) = (folder.addresses(node)?, folder.admin_address(node)?);
     for address in [&addresses.peer, &addresses.api].into_iter().chain(with_admin.then_some(&admin)) {
         let (host, port) = split(address)?;
         let host = if is_loopback(host) { host } else { "127.0.0.1" };
+        let (is_free, began) = (|| TcpStream::connect((host, port)).is_err(), Instant::now());
+        while !is_free() && began.elapsed() < PORT_WAIT {
+            thread::sleep(PORT_WAIT / 100);
+        }
         ensure!(
-            TcpStream::connect((host, port)).is_err(),
+            is_free(),
             "node {node} needs {address}, which is in use. Is this network running already? If not, stop what is using it"
         );
     }

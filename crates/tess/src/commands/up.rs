@@ -1,8 +1,8 @@
 use std::env;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -111,6 +111,7 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
             options.nodes
         );
         options.gateways = args.gateways.unwrap_or(1);
+        args.host.into_iter().try_for_each(check_host)?;
         options.hosts = args.host.iter().map(ToString::to_string).collect();
         options.base_port = args.port.unwrap_or(options.base_port);
         let cluster = Cluster::create(&dir, options)?;
@@ -146,6 +147,19 @@ pub(crate) async fn start(args: &Args, globals: &Globals) -> Result<LocalNetwork
         .iter()
         .for_each(|address| output.remark(format!("A gateway serves all subnets at {address}.")));
     Ok(LocalNetwork { gateways, cluster, interrupt, terminate })
+}
+
+/// The network file lists this address, and every client dials it.
+fn check_host(host: Ipv4Addr) -> Result<()> {
+    let advice = "Give --host the address at which other machines reach this one";
+    ensure!(
+        !host.is_unspecified() && !host.is_multicast() && !host.is_broadcast(),
+        "no client could dial {host}, so nothing was created. {advice}"
+    );
+    let bound = TcpListener::bind((host, 0));
+    bound
+        .map(drop)
+        .with_context(|| format!("this machine cannot listen at {host}, so nothing was created. {advice}"))
 }
 
 fn describe(step: &UpgradeStep) -> String {
