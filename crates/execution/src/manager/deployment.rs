@@ -8,6 +8,10 @@
 //! A large module is resident until it is deleted. Such modules may have half of the resident prices, and one
 //! tenant's a fifth. A tenant has at most 4 uploads, which take none of its storage, and a newer one replaces
 //! the oldest that is incomplete.
+//!
+//! **`orders.uploads`.** An owner who is not the delegate uploads what an order will name, before anyone has
+//! signed that. So it may only while the tenant's unused modules would take no more than the storage that
+//! stays free. One key can then never take more than half of the room that the cells have.
 
 use std::time::Duration;
 
@@ -38,7 +42,7 @@ const COMPILING_TIME: Duration = Duration::from_secs(2);
 /// How many of a tenant's modules may be on their way, and how many of its calls may wait for those. They take none of its storage.
 const UPLOADS_MAX: usize = 4;
 const PARTS_MAX: usize = LARGE_MODULE_BYTES_MAX / MODULE_PART_BYTES;
-/// An owner who is not the delegate uploads what an order will name. It can do so while fewer than so many modules are unused.
+/// Rule `orders.uploads`. Such an owner also needs that fewer than so many modules are unused.
 const UNUSED_MODULES_MAX: usize = 2 * (KEPT_MODULES_MAX + 1);
 
 /// A module whose first parts are stored.
@@ -101,15 +105,27 @@ impl Runner<'_> {
             return Ok(deployed(part.module));
         }
         if call.sender() != ctx.account(tenant).terms.owner {
-            let (mut all, mut unused) = (0, 0);
+            let (mut all, mut unused, mut unused_bytes) = (0, 0, 0);
             ctx.state.read_all(ModuleEntry::prefix(tenant), |_, it: ModuleEntry| {
                 (all, unused) = (all + 1, unused + usize::from(it.users == 0));
+                unused_bytes += u64::from(it.users == 0) * u64::from(it.bytes);
             });
             ctx.charge(tenant, all * tess_routing::bounds::LOOKUP_GAS);
             if unused >= UNUSED_MODULES_MAX {
                 return Err(Failure::OverQuota(format!(
                     "only the delegate can upload while {UNUSED_MODULES_MAX} modules are unused"
                 )));
+            }
+            let uploads: Vec<Upload> = ctx.state.read(&layout::uploads(tenant)).unwrap_or_default();
+            let compiling = uploads.iter().filter(|it| it.waiting > 0 && it.module != part.module);
+            let parts = compiling.map(|it| usize::from(it.parts)).sum::<usize>() + usize::from(part.index);
+            let added_bytes = (parts * MODULE_PART_BYTES + part.bytes.len()) as u64;
+            if !ctx.account(tenant).can_store(unused_bytes + 2 * added_bytes) {
+                return Err(Failure::OverQuota(
+                    "only the delegate can upload so much that the unused modules take more than the storage that stays free. \
+                     Delete some by orders, or ask for a larger quota"
+                        .into(),
+                ));
             }
         }
         self.take_module_part(tenant, part, return_stack)

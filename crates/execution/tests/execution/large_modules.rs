@@ -152,3 +152,25 @@ fn bad_parts_are_refused_and_abandoned_ones_are_bounded() {
         [(); 3].map(|()| replied(&first.module))
     );
 }
+
+/// Bug 4037. Alice sends three at once, so that none is stored yet when the next is checked.
+#[test]
+fn one_of_several_owners_takes_at_most_half_of_the_free_storage_with_uploads() {
+    let (mut net, storage_bytes) = (Net::of(1), 4_000_000);
+    net.admit(SHOP, Quotas { storage_bytes, ..Quotas::default() });
+    net.order(SHOP, crate::governors::hand_over(2, &[ALICE, BOB], None), &[OWNER, ALICE, BOB]);
+    let before = usage(&mut net, 0).storage_bytes;
+
+    for (tag, functions) in (0..).zip([12, 12, 12, 12, 6, 6, 3, 3, 1]) {
+        for part in ModulePart::all_of(&module(tag, functions)) {
+            net.call(ALICE, manager(0, SHOP), UPLOAD, &encode(&part));
+            net.block(0);
+        }
+        if tag % 3 == 2 {
+            net.wait(8);
+        }
+    }
+
+    let taken = usage(&mut net, 0).storage_bytes - before;
+    assert!((1_000_000..(storage_bytes - before) / 2 + 10_000).contains(&taken), "{taken}");
+}
