@@ -23,7 +23,7 @@ A whole migration that is thrown away at its end would be exact. It was not buil
 **Cost.** With `--all` and several cells, each row of a large map is converted twice.
 
 **What is left.** The check [adds up storage](bug-2070-all-checked-storage-cell-by-cell.md), but ends at a handler that uses a large map. No check can cover what a cell writes after it.
-`bug_793_all_tries_a_handler_that_uses_a_large_map` is expected to fail. These ways were weighed, and not built:
+These ways were weighed, and not built:
 
 | Option | Why not |
 |---|---|
@@ -31,3 +31,8 @@ A whole migration that is thrown away at its end would be exact. It was not buil
 | Note the missing row, convert it, and run the handler again | A handler that reads n rows runs n times, so a scan of 3,000 takes about 1,500 messages' gas. |
 | Upgrade the cells whose check was cut short first | That helps only if there is one of them. |
 | Refuse `--all` for such a release | The manual promises it, and most such handlers succeed. |
+
+## Asking first
+
+The trial's reply now says that it was cut short, and `deploy --all` then changes nothing unless it is given `--untried`. So it keeps its promise, and the owner can still take the risk.
+`all_changes_nothing_unasked_if_it_cannot_try_a_handler_that_uses_a_large_map` replaces the test that was expected to fail. It costs a flag for such releases, and a byte in the reply.

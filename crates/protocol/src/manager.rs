@@ -315,6 +315,8 @@ pub struct UpgradeStorage {
     pub headroom_bytes: u64,
     /// By how much the tenant's storage has grown once the old copies are freed.
     pub growth_bytes: i64,
+    /// Whether the trial ended at a handler that uses a large map. That handler may then fail, or store more than this says.
+    pub is_cut_short: bool,
 }
 
 impl UpgradeStorage {
@@ -323,6 +325,7 @@ impl UpgradeStorage {
         self.copy_bytes += step.copy_bytes;
         self.headroom_bytes = self.headroom_bytes.max(step.headroom_bytes);
         self.growth_bytes += step.growth_bytes;
+        self.is_cut_short |= step.is_cut_short;
     }
 
     /// What must be free when the upgrade begins.

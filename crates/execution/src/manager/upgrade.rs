@@ -223,7 +223,7 @@ impl Runner<'_> {
         } else {
             if let Mode::CheckOnly(trial) = mode {
                 let (headroom_bytes, growth_bytes) = self.host().storage_taken();
-                trial.storage = UpgradeStorage { copy_bytes: 0, headroom_bytes, growth_bytes };
+                trial.storage = UpgradeStorage { headroom_bytes, growth_bytes, ..Default::default() };
             }
             self.host().undo();
             if !matches!(answer, Answer::Replied(_)) {

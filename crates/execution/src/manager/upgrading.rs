@@ -29,6 +29,8 @@ pub(super) struct Upgrading<'a, 'b> {
     later_moves: Vec<Move<'a>>,
     /// The new prefixes of the maps that a rehearsal has not copied whole.
     partial: Vec<String>,
+    /// A rehearsal has ended at a handler that uses one of those maps.
+    is_cut_short: bool,
     /// Rule `migration.hidden`. The old prefixes of the maps that have been copied.
     old_copies: Vec<String>,
     /// The storage of the old rows that have been copied, which is freed after the upgrade, by their maps' prefixes.
@@ -60,6 +62,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             is_seq_used: false,
             later_moves: Vec::new(),
             partial: Vec::new(),
+            is_cut_short: false,
             old_copies: Vec::new(),
             old_bytes: BTreeMap::new(),
             crossed: None,
@@ -105,7 +108,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         // A rehearsal that cannot try the handlers still measures the copies.
         if without_gas.is_ok() {
             self.runner.host().undo_to(first_mark);
-            self.old_bytes = old_bytes;
+            (self.old_bytes, self.is_cut_short) = (old_bytes, true);
         }
         without_gas
     }
@@ -222,7 +225,12 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             if is_first { self.run(moves, history_bytes, has_handler)? } else { Answer::Replied(Vec::new()) };
         let (peak_bytes, added_bytes) = self.runner.host().storage_taken();
         let growth_bytes = added_bytes - self.old_bytes.values().sum::<u64>() as i64;
-        *storage = UpgradeStorage { copy_bytes, headroom_bytes: peak_bytes - copy_bytes, growth_bytes };
+        *storage = UpgradeStorage {
+            copy_bytes,
+            headroom_bytes: peak_bytes - copy_bytes,
+            growth_bytes,
+            is_cut_short: self.is_cut_short,
+        };
         Ok(answer)
     }
 

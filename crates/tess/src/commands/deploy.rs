@@ -50,6 +50,9 @@ pub(crate) struct Args {
     /// With --all, leave the module of new members as it is
     #[arg(long, requires = "all")]
     pub(crate) keep_family: bool,
+    /// With --all, go on though a handler that uses a large map cannot be tried first. If it fails, only some cells are upgraded
+    #[arg(long, requires = "all")]
+    pub(crate) untried: bool,
     #[command(flatten)]
     pub(crate) without: Without,
 }
@@ -94,7 +97,8 @@ pub(crate) async fn deploy(
     let under_way =
         if args.all { migration::all_under_way(&session, session.tenant).await? } else { Vec::new() };
     let turn = session.home.take_turn(session.client.public())?;
-    let deployment = Deployment { session: &session, name: &name, release: &release, turn };
+    let deployment =
+        Deployment { session: &session, name: &name, release: &release, turn, allows_untried: args.untried };
     match existing_cell(&session, &name, args).await? {
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.reach(), under_way).await,
         None => {
@@ -111,6 +115,9 @@ pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) ->
     } else {
         session.find(name).await?
     };
+    if existing.is_none() {
+        check_new_name(name)?;
+    }
     if let (None, Some((family, _))) = (existing, name.split_once('/')) {
         ensure!(
             super::family::copies(session, family).await?.iter().all(|(_, copy)| copy.is_none()),
@@ -126,6 +133,19 @@ pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) ->
         );
     }
     Ok(existing)
+}
+
+/// A name that looks like another would get a second cell or family, where a change of the first was meant.
+pub(crate) fn check_new_name(name: &str) -> Result<()> {
+    // Escaping leaves alone what can be printed, but for a combining mark that nothing precedes.
+    let is_unseen =
+        |it: char| it.is_whitespace() || format!("a{it}").escape_debug().any(|it| it == '{') && it != '{';
+    ensure!(
+        !name.starts_with(is_unseen) && !name.ends_with(is_unseen) && !name.contains(char::is_control),
+        "nothing was created, since the name {name:?} has a control character, or begins or ends with one that cannot be seen. \
+         A script with CRLF line endings or a byte order mark gives such names"
+    );
+    Ok(())
 }
 
 pub(crate) async fn init_args(session: &Session, module: &[u8], words: &[String]) -> Result<Vec<u8>> {
@@ -164,6 +184,7 @@ struct Deployment<'a> {
     release: &'a Release,
     /// The lock on the key. It is given up during a migration, so that other commands can sign meanwhile.
     turn: File,
+    allows_untried: bool,
 }
 
 impl Deployment<'_> {

@@ -112,6 +112,7 @@ impl Args {
         // An interrupted run, or a restore, leaves some subnets without the latest lists.
         let old = present().reduce(|best, it| if it.earlier.len() > best.earlier.len() { it } else { best });
         for (subnet, _) in copies.iter().filter(|_| old.is_none()) {
+            deploy::check_new_name(&name)?;
             check_no_cell_is_hidden(&session.manager(*subnet), &name).await?;
         }
 

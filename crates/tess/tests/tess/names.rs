@@ -60,3 +60,33 @@ async fn a_deploy_does_not_ignore_a_subnet_other_than_the_named_cells() {
 
     assert_eq!(site.json("deploy probe.wasm --name counter --subnet 0")["action"], "unchanged");
 }
+
+/// Bug 4031.
+#[tokio::test]
+async fn a_name_that_looks_like_another_creates_no_cell_and_no_family() {
+    let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    for name in [
+        "counter\r",
+        " counter",
+        "counter ",
+        "\u{feff}counter",
+        "counter\u{a0}",
+        "counter\u{200b}",
+        "coun\nter",
+    ] {
+        for line in
+            ["deploy probe.wasm", "govern propose deploy probe.wasm", "family probe.wasm --creator counter"]
+        {
+            let output = site.command(line).args(["--name", name]).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(
+                output.status.code() == Some(1) && said.contains("cannot be seen"),
+                "{line} {name:?}: {said}"
+            );
+        }
+    }
+
+    for name in ["cafe\u{301}", "{a}", "'été'"] {
+        site.json(&format!("deploy probe.wasm --name {name}"));
+    }
+}

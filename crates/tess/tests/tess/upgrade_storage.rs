@@ -77,18 +77,26 @@ async fn migrations_follow_one_another_if_there_is_room_for_only_one_copy() {
     assert_eq!(releases(&desk), [2; 5]);
 }
 
+/// Bug 793.
 #[tokio::test]
-#[should_panic = "only some cells are upgraded"]
-async fn bug_793_all_tries_a_handler_that_uses_a_large_map() {
+async fn all_changes_nothing_unasked_if_it_cannot_try_a_handler_that_uses_a_large_map() {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --nodes 1");
     deploy(&desk, &source(1, 1, 1, ""), "c0 --init 300", 0, "Created");
     deploy(&desk, &source(1, 1, 1, ""), "c1 --init 1", 0, "Created");
     let handler = "#[upgrade] fn on_every_upgrade() { assert!(M.get(&299).is_none(), \"too many\") }";
 
-    deploy(&desk, &source(2, 2, 1, &(slow_conversion(1) + handler)), "c0 --all", 3, "too many");
+    let refusing = source(2, 2, 1, &(slow_conversion(1) + handler));
+    deploy(
+        &desk,
+        &refusing,
+        "c0 --all",
+        1,
+        "nothing was changed: a handler of this upgrade uses a map of cell 0.1.1",
+    );
 
     assert_eq!(releases(&desk), [1; 2], "only some cells are upgraded");
+    deploy(&desk, &refusing.replace("299", "300"), "c0 --all --untried", 0, "and 1 other");
 }
 
 /// Both cells double, for which there is room only if the larger, `c0`, goes first.

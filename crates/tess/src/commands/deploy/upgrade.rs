@@ -202,7 +202,7 @@ impl Deployment<'_> {
         };
         store_modules(manager).await?;
         // What a cell can take depends on what it holds, so every cell is checked before any is changed.
-        let plan = async |mut subnets: BySubnet<CellId>, cell: CellId| {
+        let plan = async |mut subnets: BySubnet<CellId>, cell: CellId, allows_untried: bool| {
             match subnets.iter_mut().find(|(_, cells)| cells[0].subnet == cell.subnet) {
                 Some((_, cells)) => cells.push(cell),
                 None => subnets.push((manager.clone(), vec![cell])),
@@ -211,6 +211,12 @@ impl Deployment<'_> {
                 migration::wait_for_ends(&manager, &cells, output).await?;
                 store_modules(&manager).await?;
                 let needs = manager.check_upgrades(cells.iter().map(upgrade)).await?;
+                if let Some((cell, _)) = needs.iter().find(|(_, it)| it.is_cut_short && !allows_untried) {
+                    anyhow::bail!(
+                        "nothing was changed: a handler of this upgrade uses a map of cell {cell} that is too large to try it on. If it \
+                         failed there, only some cells would be upgraded. To take that risk, add --untried"
+                    );
+                }
                 let needs = Vec::from_iter(cells.iter().filter_map(|cell| Some((*cell, *needs.get(cell)?))));
                 Ok((manager, batches::plan(self.session, &needs).await?))
             };
@@ -228,7 +234,7 @@ impl Deployment<'_> {
             side_by_side(subnets.into_iter().map(upgrade_subnet)).await
         };
         let batches = match listing {
-            Some(listing) => plan(listing.others.clone(), cell).await?,
+            Some(listing) => plan(listing.others.clone(), cell, self.allows_untried).await?,
             None => Vec::new(),
         };
         self.release.record_as_sent()?;
@@ -258,7 +264,9 @@ impl Deployment<'_> {
             let late = group.list(self.session).await.context(PARTLY)?;
             upgraded += late.cell_count();
             if !late.others.is_empty() {
-                upgrade_others(plan(late.others, cell).await.context(PARTLY)?, cell).await.context(PARTLY)?;
+                upgrade_others(plan(late.others, cell, true).await.context(PARTLY)?, cell)
+                    .await
+                    .context(PARTLY)?;
             }
         }
         // Last, so that after a failure the same command still finds the old module's cells by this one.
