@@ -96,7 +96,7 @@ export class Subnet {
     return this.nodes.filter((node) =>
       "roster" in order
         ? this.holdsSeat(order.roster[node.index], node.index) &&
-          metric(node, "tess_shares_epoch") !== order.epoch
+          !metric(node, `tess_shares_for{epoch="${order.epoch}"}`)
         : !metric(node, `tess_release_staged{version="${order.version}"}`) &&
           metric(node, "tess_protocol_version") !== order.version,
     );

@@ -13,3 +13,8 @@
 **Test.** `a_handover_on_a_parted_chain_retires_no_other_subnets_delegate`, which fails without the fix.
 
 **Cost and what is left.** One more read, of at most 3 s, for each subnet with more handovers. Subnets keep only the governors' orders, so by reading, `tess passes` and `tess family` still refuse like this if a tenant's own chains have parted.
+
+## A tenant's chains
+
+The guard now also ignores a subnet that has more handovers in no more orders, unless a recovery has begun its chain anew. That needs no stored order, and `a_handover_on_a_tenants_parted_chain_retires_no_other_subnets_delegate` shows it.
+If the tenant's other chain is the longer one, nothing tells it from one that is merely ahead, and the commands still refuse. The owners can then use an order with `--follow`.

@@ -12,4 +12,8 @@
 
 **Test.** `a_finished_activation_can_be_repeated_but_not_with_another_attempts_result`, which fails without the fix.
 
-**Cost and what is left.** No further read. Repeating a release's activation still exits with 1. That command names no version, so success would also be reported for a release that was cancelled or never ordered.
+**Cost and what is left.** No further read. 
+
+## A release
+
+Repeating a release's activation still exited with 1. That command named no version, so success would also have been reported for a release that was cancelled or never ordered. With `--release N` it now succeeds if every subnet has activated or runs that version, and activates no other. The test of a release that is not fit has both cases.

@@ -12,4 +12,8 @@
 
 **Test.** `shares_for_an_order_that_a_restore_has_undone_block_no_activation`, which fails without the fix. It goes on through a restart and another resharing.
 
-**Cost and what is left.** No cost. By reading, `tess status` and the console still list such nodes as unready. A release that is ordered while the stale shares remain was not tried.
+**Cost and what is left.** No cost. A release that is ordered while the stale shares remain was not tried.
+
+## The status
+
+`tess status` and the console still listed such nodes as unready, since they have no result to compare with. A node now reports `tess_shares_for` for each epoch that it has shares of, and both read that. The same test waits for the status.

@@ -35,7 +35,10 @@ pub async fn check_is_not_retired(session: &Session, group: TenantId, key: Publi
         return Ok(());
     };
     for (ahead, _, chain) in others {
+        // A subnet with more handovers in no more orders is on another chain, unless a recovery has begun that anew.
+        let is_other_chain = chain.orders <= known.orders && chain.recoveries() == known.recoveries();
         if chain.handovers > known.handovers
+            && !is_other_chain
             && !(group == TenantId::OPERATOR && has_parted(session, ahead, known).await)
         {
             bail!(

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow, ensure};
 use tess_protocol::directory::{Action, Ownership, SignedOrder};
+use tess_protocol::epoch::Change;
 use tess_protocol::stamp::OrderDate;
 use tess_protocol::{SubnetId, TenantId, encode};
 use tess_session::Session;
@@ -34,7 +35,9 @@ pub async fn draft(
     }
     let needs_date = match &action {
         Action::Manage { tasks, .. } => tasks.iter().any(|task| !task.settings().is_empty()),
-        Action::Recover { .. } | Action::CancelRecovery { .. } => true,
+        Action::Recover { .. }
+        | Action::CancelRecovery { .. }
+        | Action::NextEpoch { change: Some(Change::Roster(_)), .. } => true,
         Action::HandOver { .. } | Action::NextEpoch { .. } | Action::AddSubnet(_) => false,
     };
     let mut order = ownership.next_order(session.pool.network().id, tenant, action);

@@ -12,8 +12,10 @@ use tess_client::ConnectionPool;
 use tess_node::read_text;
 use tess_protocol::api::Status;
 use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochConfig, PendingChange, Resharing};
-use tess_protocol::keys::KeyRange;
-use tess_protocol::{Addresses, Epoch, Member, NodeId, NodeSet, Subnet, SubnetId, TenantId, decode, encode};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{
+    Addresses, Block, Epoch, Member, NodeId, NodeSet, Subnet, SubnetId, TenantId, decode, encode,
+};
 use tess_session::text::joined;
 use tess_session::{Session, Settings, on_each};
 use tokio::time::{Instant, sleep, timeout};
@@ -48,7 +50,9 @@ pub struct Epochs {
 impl Epochs {
     pub async fn read(session: &Session, pool: &ConnectionPool, id: SubnetId) -> Result<Self> {
         let listed = pool.network().subnet(id).with_context(|| format!("there is no subnet {id}"))?.clone();
-        let ranges = [EpochConfig::KEY, PendingChange::KEY, EpochConfig::NEXT_KEY].map(KeyRange::only);
+        let [present, pending, next] =
+            [EpochConfig::KEY, PendingChange::KEY, EpochConfig::NEXT_KEY].map(KeyRange::only);
+        let ranges = [present, pending, next, KeyRange::only(keys::last_block())];
         let pages = pool.read(Some(&session.client), id, ranges.into()).await?.pages;
         ensure!(
             pages.iter().all(|page| page.rest.is_none() || !page.entries.is_empty()),
@@ -58,13 +62,12 @@ impl Epochs {
         let config: Option<EpochConfig> = row(0).map(decode).transpose()?;
         config.iter().for_each(|config| pool.verifier().enter(id, config.clone()));
         let present = config.as_ref().map(|config| config.subnet(&listed)).unwrap_or(listed);
-        Ok(Self {
-            id,
-            present,
-            config,
-            pending: row(1).map(decode).transpose()?,
-            activated: row(2).map(decode).transpose()?,
-        })
+        // An upgrade by hand leaves the order for a release, which nobody can activate any more.
+        let running = row(3).and_then(|row| decode::<Block>(row).ok()).map(|block| block.version);
+        let is_due =
+            |it: &PendingChange| !matches!(it.change, Change::Version(next) if Some(next) <= running);
+        let pending = row(1).map(decode).transpose()?.filter(is_due);
+        Ok(Self { id, present, config, pending, activated: row(2).map(decode).transpose()? })
     }
 
     async fn read_newest(session: &Session, id: SubnetId) -> Result<Self> {
@@ -77,18 +80,16 @@ impl Epochs {
     /// The members that stay, and do not say that they are ready for the pending change.
     pub fn unready<'a>(&self, statuses: impl Iterator<Item = (NodeId, &'a Status)>) -> Vec<NodeId> {
         let Some(PendingChange { epoch, change }) = &self.pending else { return Vec::new() };
-        let (metric, wanted, awaited) = match change {
+        let (metric, awaited) = match change {
             Change::Version(version) => {
-                (format!(r#"tess_release_staged{{version="{version}"}}"#), 1, self.present.everyone())
+                (format!(r#"tess_release_staged{{version="{version}"}}"#), self.present.everyone())
             }
-            Change::Roster(roster) => (
-                "tess_shares_epoch".into(),
-                epoch.0.into(),
-                self.present.everyone().minus(self.present.seats_replaced_by(roster)),
-            ),
+            Change::Roster(roster) => {
+                (shares_for(*epoch), self.present.everyone().minus(self.present.seats_replaced_by(roster)))
+            }
         };
         let runs_it = |status: &Status| matches!(change, Change::Version(it) if status.metric("tess_protocol_version") == Some((*it).into()));
-        let ready = statuses.filter(|(_, status)| status.metric(&metric) == Some(wanted) || runs_it(status));
+        let ready = statuses.filter(|(_, status)| status.metric(&metric) == Some(1) || runs_it(status));
         let unready = awaited.minus(ready.map(|(node, _)| node.index).collect());
         unready.iter().map(|index| NodeId { subnet: self.id, index }).collect()
     }
@@ -227,9 +228,14 @@ impl Epochs {
 /// Only this result's shares count. A node may also hold those of another attempt, or of a later order that a restore has undone.
 fn discount_other_shares(status: &mut Status, result: &Resharing) {
     let wanted = format!(r#"tess_shares_held{{membership="{}"}}"#, result.membership.digest());
-    let held = status.metric(&wanted).map(|_| ("tess_shares_epoch".into(), result.epoch.0.into()));
-    status.metrics.retain(|(name, _)| name != "tess_shares_epoch");
+    let held = status.metric(&wanted).map(|_| (shares_for(result.epoch), 1));
+    status.metrics.retain(|(name, _)| *name != shares_for(result.epoch));
     status.metrics.extend(held);
+}
+
+/// The metric by which a node says that it holds shares for that order.
+fn shares_for(epoch: Epoch) -> String {
+    format!(r#"tess_shares_for{{epoch="{epoch}"}}"#)
 }
 
 pub(crate) fn status_pool(session: &Session) -> ConnectionPool {
@@ -271,7 +277,16 @@ fn read_entry(file: &Path, subnet: SubnetId) -> Result<Member> {
 
 /// The present roster, with each of these seats given to the newcomer whose entry is in that file.
 pub async fn roster(session: &Session, subnet: SubnetId, seats: &[(usize, PathBuf)]) -> Result<Change> {
-    let Epochs { id, present, .. } = Epochs::read_newest(session, subnet).await?;
+    let Epochs { id, present, pending, activated, .. } = Epochs::read_newest(session, subnet).await?;
+    ensure!(
+        activated.is_none(),
+        "subnet {id} is in the middle of a handover. Propose this once it has entered its next epoch"
+    );
+    if let Some(PendingChange { epoch, .. }) = pending {
+        session.remark(format!(
+            "warning: order {epoch} has yet to be activated on subnet {id}. This order calls it off, and starts from the present members."
+        ));
+    }
     let mut members = present.members.clone();
     for (seat, file) in seats {
         let member = members.get_mut(*seat).with_context(|| format!("subnet {id} has no seat {seat}"))?;
@@ -299,10 +314,11 @@ pub fn read_founding(file: &Path) -> Result<Resharing> {
 }
 
 /// Begins the handover to the shares in a ceremony's `result`, or else to the version that was ordered. With `quorum` it does not
-/// wait until all members are ready.
+/// wait until all members are ready. With `release`, it takes only that version, and succeeds if every subnet has activated it already.
 pub async fn activate(
     session: &Session,
     result: Option<&Path>,
+    release: Option<u16>,
     quorum: bool,
     settings: &Settings,
     on_activated: impl Fn(Activated),
@@ -318,12 +334,18 @@ pub async fn activate(
         return Ok(Vec::new());
     }
     if result.is_none() {
-        let version = due.iter().filter_map(Epochs::pending_version).max().context(
-            "no subnet waits for a new version. For new members or shares, name the ceremony's result",
+        let version = release.or(due.iter().filter_map(Epochs::pending_version).max()).context(
+            "no subnet waits for a new version. To repeat its activation, name it with --release. For new members or shares, name the \
+             ceremony's result",
         )?;
         // Streams between two versions wait, so no subnet goes ahead unless all can.
         try_join_all(due.iter().map(|it| it.check_bound_for(session, version))).await?;
-        due.retain(|it| it.pending_version().is_some());
+        for done in Vec::from_iter(due.extract_if(.., |it| it.pending_version().is_none())) {
+            let epoch = done.activated.map_or(done.present.epoch, |it| it.epoch);
+            if release.is_some() {
+                on_activated(watch_entry(session, done.id, epoch).await);
+            }
+        }
     }
     try_join_all(due.iter().map(|it| it.check_ready(session, result.as_ref(), quorum))).await?;
 

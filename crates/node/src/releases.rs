@@ -91,7 +91,7 @@ impl Releases {
         let shares = self.keys.shares().unwrap_or_default();
         Preparations {
             versions,
-            shares: shares.last().map(|it| it.epoch).unwrap_or_default(),
+            shares: shares.iter().map(|it| it.epoch).collect(),
             memberships: shares.iter().map(|it| it.membership.digest()).collect(),
             cannot_keep_epochs: !self.keys.seems_writable(),
         }

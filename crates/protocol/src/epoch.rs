@@ -141,6 +141,8 @@ pub enum BadChange {
         "the subnet has been restored, and is in this order's epoch or a later one already. A new change needs an order whose number is above its epoch"
     )]
     Passed,
+    #[error("another change of members has been activated since the order was proposed. Propose it again")]
+    Outdated,
 }
 
 fn require(holds: bool, otherwise: BadChange) -> Result<(), BadChange> {

@@ -50,6 +50,8 @@ pub enum Setting {
     Arrival,
     /// Stamped when the delegate gives the number to a new tenant.
     Admission,
+    /// Stamped when a roster is activated.
+    Members,
 }
 
 /// Where and when a setting was last changed without an order.

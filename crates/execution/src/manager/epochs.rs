@@ -2,7 +2,9 @@
 //!
 //! **`epoch.ordered`.** An order of the governors names the next roster or the next version. A roster has the
 //! same number of seats, and at most f of them get new keys. The epoch will have the order's number, which
-//! must be above the present epoch's. A later order replaces it or calls it off.
+//! must be above the present epoch's. A later order replaces it or calls it off. A roster names every
+//! member, so a dated order for one fails if another has been activated since its date. It could give a leaver
+//! its seat back.
 //!
 //! **`epoch.activated`.** Any governor then activates the order, for good. To activate a roster, it must
 //! bring the new threshold keys under the signatures of all n next members, with the certifying key
@@ -19,6 +21,7 @@ use tess_protocol::epoch::{
     Activation, BadChange, Change, EpochConfig, Membership, PendingChange, Resharing,
 };
 use tess_protocol::introduction::SubnetGenesis;
+use tess_protocol::stamp::{OrderDate, Setting};
 use tess_protocol::{Block, Epoch, Network, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
 use tess_routing::layout::Rows;
 use tess_state::State;
@@ -66,6 +69,7 @@ impl Runner<'_> {
         &mut self,
         here: SubnetId,
         order: u64,
+        date: Option<&OrderDate>,
         change: Option<Change>,
     ) -> Result<(), BadChange> {
         if let Some(next) = self.ctx().state.read::<EpochConfig>(&EpochConfig::NEXT_KEY) {
@@ -79,6 +83,11 @@ impl Runner<'_> {
         // After a restore, the orders that led to the present epoch come again (rule `epoch.skipped`).
         if order <= present.epoch.0.into() {
             return Err(BadChange::Passed);
+        }
+        if matches!(change, Change::Roster(_))
+            && date.is_some_and(|date| self.is_changed_since(date, TenantId::OPERATOR, &Setting::Members))
+        {
+            return Err(BadChange::Outdated);
         }
         change.check(&present, PROTOCOL_VERSION)?;
         let pending = PendingChange { epoch: Epoch(order as u32), change };
@@ -109,6 +118,7 @@ impl Runner<'_> {
             {
                 self.ctx().charge(TenantId::OPERATOR, roster.len() as u64 * SIGNATURE_GAS);
                 result.check(&present)?;
+                self.stamp(TenantId::OPERATOR, vec![Setting::Members], None);
                 EpochConfig { epoch, version: PROTOCOL_VERSION, membership: Some(result.membership) }
             }
             _ => return Err(BadChange::OtherCeremony),

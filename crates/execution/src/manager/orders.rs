@@ -77,7 +77,7 @@ impl Runner<'_> {
         }
         let (hash, Order { number, date, action, .. }) = (signed.order.hash(), signed.order);
         (ownership.orders, ownership.last_order, ownership.last_failure) = (number, hash, None);
-        let date = &date.unwrap_or_default();
+        let (own_date, date) = (date.as_ref(), &date.clone().unwrap_or_default());
         let outcome = match action {
             Action::HandOver { signers, delegate } => {
                 self.hand_over(tenant, &ownership, &signers, delegate.unwrap_or(NO_DELEGATE));
@@ -111,7 +111,7 @@ impl Runner<'_> {
                 self.add_subnet(&founding, ownership.clone()).map_err(|why| why.to_string())
             }
             Action::NextEpoch { change, .. } => {
-                self.order_change(call.cell().subnet, number, change).map_err(|why| why.to_string())
+                self.order_change(call.cell().subnet, number, own_date, change).map_err(|why| why.to_string())
             }
         };
         ownership.last_failure = outcome.err();

@@ -82,8 +82,9 @@ impl Replica {
         let staged =
             versions.iter().map(|version| (format!(r#"tess_release_staged{{version="{version}"}}"#), 1));
         let held = memberships.iter().map(|it| (format!(r#"tess_shares_held{{membership="{it}"}}"#), 1));
-        staged.chain(held).chain([
-            ("tess_shares_epoch".into(), shares.0.into()),
+        let epochs = shares.iter().map(|epoch| (format!(r#"tess_shares_for{{epoch="{epoch}"}}"#), 1));
+        staged.chain(held).chain(epochs).chain([
+            ("tess_shares_epoch".into(), shares.last().map_or(0, |epoch| epoch.0.into())),
             ("tess_key_folder_unwritable".into(), (*cannot_keep_epochs).into()),
         ])
     }

@@ -644,6 +644,28 @@ async fn a_handover_on_a_parted_chain_retires_no_other_subnets_delegate() {
     }
 }
 
+/// Bug 2230.
+#[tokio::test]
+async fn a_handover_on_a_tenants_parted_chain_retires_no_other_subnets_delegate() {
+    let site = Site::with_counter(small(2)).await;
+    let owner: tess_crypto::SecretKey = tess_session::secrets::read(&site.path(".tess/user.key")).unwrap();
+    let actions = [
+        Action::HandOver { signers: Ownership::sole(owner.public()).signers, delegate: None },
+        Action::Manage { only_on: None, tasks: vec![tess_protocol::directory::Task::SetPassPolicy(None)] },
+    ];
+    for (subnet, action) in (0..).zip(actions) {
+        let order =
+            Ownership::sole(owner.public()).next_order(site.cluster.network().id, TenantId(1), action);
+        let order = encode(&SignedOrder { approvals: vec![order.approve(&owner)], order });
+        let manager = CellId::manager(SubnetId(subnet), TenantId(1));
+        site.pool().call(&Client::new(owner.clone()), manager, ORDER, &order).await.unwrap();
+    }
+
+    let (_, said) = site.run("passes require");
+
+    assert!(said.contains("Tenant 1 requires passes") && !said.contains("retired"), "{said}");
+}
+
 async fn give_the_second_subnet_an_order_of_its_own(site: &Site) {
     let (operator, action) =
         (site.cluster.folder().operator().unwrap(), Action::CancelRecovery { tenant: TenantId(1) });

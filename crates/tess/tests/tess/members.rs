@@ -255,6 +255,41 @@ async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be
         site.expect(&format!("govern {line}"), 0, "");
     }
     site.expect("govern activate", 1, "no subnet waits for a new version");
+    // Bug 2232. Only the release that the network runs counts as activated.
+    site.expect(&format!("govern activate --release {next}"), 1, "does not wait for protocol version");
+    site.expect(&format!("govern activate --release {PROTOCOL_VERSION}"), 0, "Subnet 0 has entered");
+}
+
+/// Bug 4244. A roster names every member, so one from before a change of members would undo that.
+#[tokio::test]
+async fn an_order_for_members_fails_if_another_has_been_activated_since_it_was_proposed() {
+    let site = Site::new(options()).await;
+    order(&site, "members --subnet 0");
+    reshare(&site, [".tess/nodes/0.0", ".tess/nodes/0.1", ".tess/nodes/0.2", ".tess/nodes/0.3"]);
+    site.expect("govern propose members --subnet 0 --out early.json", 0, "This order calls it off");
+    site.expect("govern sign early.json", 0, "");
+    site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
+
+    site.expect("govern submit early.json", 3, "has been activated since the order was proposed");
+
+    order(&site, "members --subnet 0");
+}
+
+/// Bug 4069. A container's host has the node's settings and identity, but other folders under the paths that they name.
+#[tokio::test]
+async fn a_resharing_does_not_begin_if_the_node_would_lack_its_shares_or_its_result_cannot_be_written() {
+    let site = Site::new(options()).await;
+    order(&site, "members --subnet 0");
+    let (config, identity) = (".tess/nodes/0.0/node.toml", site.path(".tess/nodes/0.0/identity.json"));
+    let before = fs::read(&identity).unwrap();
+    let mut on_the_host: toml::Table = fs::read_to_string(site.path(config)).unwrap().parse().unwrap();
+    on_the_host.extend(["data", "keys"].map(|it| (it.into(), format!("host/{it}").into())));
+    fs::write(site.path(".tess/nodes/0.0/host.toml"), on_the_host.to_string()).unwrap();
+
+    site.expect("reshare --config .tess/nodes/0.0/host.toml --wait 1", 1, "is no node's data folder");
+    site.expect(&format!("reshare --config {config} --wait 1 --out missing/result.json"), 1, "with --out");
+
+    assert_eq!(fs::read(identity).unwrap(), before);
 }
 
 /// Bug 770.

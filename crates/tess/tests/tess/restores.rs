@@ -67,6 +67,8 @@ async fn shares_for_an_order_that_a_restore_has_undone_block_no_activation() {
     fs::remove_file(site.path("order.json")).unwrap();
     reshare(&site, HOMES);
 
+    eventually("readiness", async || site.run("status").1.contains("A governor can now run").then_some(()))
+        .await;
     site.expect("govern activate .tess/nodes/0.0/resharing-1.json", 0, "has entered epoch 1");
 
     site.suffer(&[0, 1, 2, 3], Fault::Kill);

@@ -27,6 +27,9 @@ pub(crate) struct SignArgs {
 pub(crate) struct ActivateArgs {
     /// The result of a resharing ceremony. Without one, the new version that was ordered is activated on every subnet
     result: Option<PathBuf>,
+    /// The protocol version that was ordered. With it, the command may be repeated after it has succeeded
+    #[arg(long, value_name = "VERSION", conflicts_with = "result")]
+    release: Option<u16>,
     /// Go ahead if a quorum of each subnet is ready, and do not wait for all
     #[arg(long)]
     quorum: bool,
@@ -70,7 +73,7 @@ pub(super) async fn submit(files: &[PathBuf], globals: &Globals) -> Result<Exit>
 }
 
 pub(super) async fn activate(
-    ActivateArgs { result, quorum }: ActivateArgs,
+    ActivateArgs { result, release, quorum }: ActivateArgs,
     globals: &Globals,
 ) -> Result<Exit> {
     let session = Session::open(globals).await?;
@@ -81,5 +84,7 @@ pub(super) async fn activate(
             format!("Subnet {subnet} {text} epoch {epoch}."),
         );
     };
-    Ok(session.output.errors(epochs::activate(&session, result.as_deref(), quorum, globals, print).await?))
+    Ok(session
+        .output
+        .errors(epochs::activate(&session, result.as_deref(), release, quorum, globals, print).await?))
 }
