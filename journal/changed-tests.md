@@ -1542,3 +1542,11 @@ These await a second reader.
 | `restored_nodes_can_be_told_that_a_member_is_gone_for_good`, and the two stories of a member that was given up | They create `do-not-wait-for-0.0` where they deleted `restored` ([bug 4002](bugs/bug-4002-a-running-survivor-was-outvoted.md)). Their demands are the same |
 | The testers' scripts for bug 4002, and for bug 4001 with a leaver | The same. The first now also fails if the nodes go on waiting |
 | The executor's test network | While a restore is suspected, its nodes take turns as makers, since one maker can no longer end that |
+
+## Backups, upgrades and local networks, for version 18
+
+| Test | Change | Why |
+|---|---|---|
+| `a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole` | It restores the backup that lacks its proof, where it verified it | `tess verify` must now fail there ([bug 4089](bugs/README.md)), and a restore reads every byte too |
+| `bug_793_all_tries_a_handler_that_uses_a_large_map`, which was expected to fail | It expects a refusal with exit 1, in place of the handler's own failure | No cell may change in either. The handler still cannot be tried |
+| `a_local_network_listens_where_it_is_told_and_is_resumed_only_there` | It starts straight after a kill again | That had been taken out for [bug 4381](bugs/bug-4381-up-after-a-kill.md) |

@@ -1,4 +1,6 @@
 # A start for your own. The alerts need the job's name, and a `subnet` label on each target.
+# A target is a node's admin port. The nodes of `tess up` open none: stop it, set `admin` under `[listen]` in each
+# .tess/nodes/*/node.toml, and start each with `tess node --config FILE`.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

@@ -730,6 +730,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4036 | [a `Host` header claimed any address](bug-4036-a-host-header-claims-an-address.md) |
 | 4038 | [a conversion under load filled a disk that had the room that it asked for](bug-4038-a-conversion-filled-the-disk.md) |
 | 4039 | [queries that arrived together crashed the bridge](bug-4039-queries-at-once-crashed-the-bridge.md) |
+| 4031 | [a name with a trailing CR got a second cell](bug-4031-a-name-with-a-carriage-return.md) |
+| 4032 | [one governor brought a suspended tenant to another subnet, unsuspended and with its old quotas](bug-4032-one-governor-revived-a-tenant.md) |
+| 4037 | [one owner of several could fill the tenant's storage with uploads](bug-4037-one-owner-filled-the-storage.md) |
 | 4040 | [a checkpoint that could not start a thread crashed every node](bug-4040-a-checkpoint-without-a-spare-thread.md) |
 | 4041 | [idle connections took the store's files](bug-4041-idle-connections-took-the-stores-files.md) |
 | 4042 | [one worker that could not be replaced ended its gateway](bug-4042-one-worker-ended-its-gateway.md) |
@@ -754,6 +757,14 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4075 | [many queries at once ran Chromium out of memory](bug-4075-many-queries-ran-a-browser-out-of-memory.md) |
 | 4076 | [past 64 watches, a client's watches lagged without a word](bug-4076-many-watches-lagged-without-a-word.md) |
 | 4077 | [a gateway sent old updates to a subscriber with a long interval](bug-4077-old-updates-after-a-long-interval.md) |
+| 4054 | [an import could be neither finished nor abandoned](bug-4054-an-import-stuck-on-a-familys-subnet.md) |
+| 4061 | [after one interrupted refresh, each later one reported success, and the backup was refused](bug-4061-an-interrupted-refresh-spoilt-later-ones.md) |
+| 4063 | [a newer `tess` replaced a backup by one that its network could not restore](bug-4063-a-newer-tess-replaced-a-usable-backup.md) |
+| 4064 | [an import or an admission succeeded, and left a subnet without its families](bug-4064-subnets-without-their-families.md) |
+| 4065 | [cargo deleted the SDK a month after `cargo install --git`](bug-4065-cargo-deleted-the-sdk.md) |
+| 4066 | [a joined certificate chain lost its issuer without a word](bug-4066-a-chain-lost-its-issuer.md) |
+| 4068 | [`tess up --host 0.0.0.0` was ready, and no other machine could use it](bug-4068-up-on-every-address.md) |
+| 4069 | [sixteen mistakes in the manual and in messages](bug-4069-mistakes-in-the-manual.md) |
 | 4090 | [a test let go of a port, and bound it later](bug-4090-a-port-was-let-go.md) |
 | 4003 | [data folders that went back by copy gave a name a second cell, which hid the first](bug-4003-a-copied-folder-gave-a-name-two-cells.md) |
 | 4019 | [a restore gave a name two cells, if its family had been deleted and set up elsewhere](bug-4019-a-family-that-was-set-up-anew.md) |
@@ -795,3 +806,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4222 | [two bridges read a stopped one's store again for every call](bug-4222-a-stopped-store-was-read-for-ever.md) |
 | 4321 | [an acknowledgement that waited was signed over and over](bug-4321-acknowledgements-were-signed-over-and-over.md) |
 | 4240 | [a backup that succeeded held a chain that a restore had left](bug-4240-a-backup-of-a-lost-chain.md) |
+| 4242 | [a tenant had another digest after its import into a larger network](bug-4242-another-digest-on-a-larger-network.md) |
+| 4243 | [going back from a second local upgrade lost the calls in between](bug-4243-going-back-to-a-stale-copy.md) |
+| 4244 | [an order to renew the shares gave a replaced member its seat back](bug-4244-a-renewal-gave-a-leaver-its-seat-back.md) |
+| 4245 | [`tess verify` left its copy of the state when it was stopped](bug-4245-a-stopped-check-left-its-copy.md) |
+| 4246 | [version 16 took version 17's export, and the tenant stayed closed](bug-4246-an-older-import-met-a-newer-part.md) |
+| 4380 | [an export that lacked a subnet did not say so](bug-4380-an-export-hid-what-it-left-out.md) |
+| 4381 | [`tess up` failed straight after it had been killed](bug-4381-up-after-a-kill.md) |

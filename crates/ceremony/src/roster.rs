@@ -124,16 +124,26 @@ pub(crate) fn with_port_offset(address: &str, port_offset: i32) -> Result<String
     })
 }
 
+/// A roster is joined from its members' files.
+fn from_toml<T: serde::de::DeserializeOwned>(toml: &str) -> Result<T> {
+    if let Some(line) = toml.lines().skip(1).position(|line| line.starts_with('\u{feff}')) {
+        bail!(
+            "line {} begins with a byte order mark, as a file may that was joined to it. Delete that",
+            line + 2
+        );
+    }
+    Ok(toml::from_str(toml)?)
+}
+
 impl Roster {
     pub fn parse(toml: &str) -> Result<Self> {
-        let RosterFile { operator, node } = toml::from_str(toml)?;
+        let RosterFile { operator, node } = from_toml(toml)?;
         Self::new(operator, node)
     }
 
     /// The roster of the one subnet that is to follow those of `network`.
     pub fn parse_for(network: &Network, toml: &str) -> Result<Self> {
-        let (AddedRosterFile { node }, next) =
-            (toml::from_str(toml)?, SubnetId(network.subnets.len() as u16));
+        let (AddedRosterFile { node }, next) = (from_toml(toml)?, SubnetId(network.subnets.len() as u16));
         if let Some(Entry { name, subnet, .. }) = node.iter().find(|entry| entry.subnet != next) {
             bail!("{name} is listed for subnet {subnet}, but the next subnet of this network is {next}");
         }

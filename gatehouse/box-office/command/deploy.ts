@@ -23,7 +23,13 @@ export interface DeployOptions {
 }
 
 export function networkOf(tess: Tess): NetworkFile {
-  return JSON.parse(new TextDecoder().decode(readFileSync(join(tess.options.dir, "network.json"))));
+  const file = join(tess.options.dir, "network.json");
+  const bytes = readFileSync(file);
+  try {
+    return JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(bytes));
+  } catch (cause) {
+    throw new Error(`${file} is not JSON in UTF-8. If it is in UTF-16, save it as UTF-8.`, { cause });
+  }
 }
 
 /** What the file was taken to mean. */

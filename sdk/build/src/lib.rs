@@ -148,7 +148,16 @@ fn optimization(workspace: &Value, crate_dir: &Path) -> Result<&'static str> {
             == Some(&manifest)
     };
     let package = workspace["packages"].as_array().into_iter().flatten().find(is_its);
-    match package.map_or(&Value::Null, |package| &package["metadata"]["tess"]["optimize"]) {
+    let settings = package.map_or(&Value::Null, |package| &package["metadata"]["tess"]);
+    if let Some(other) =
+        settings.as_object().into_iter().flatten().map(|(key, _)| key).find(|it| *it != "optimize")
+    {
+        bail!(
+            "in {}, `[package.metadata.tess]` has `{other}`, and its only setting is `optimize`",
+            manifest.display()
+        );
+    }
+    match &settings["optimize"] {
         // The platform's compiler inlines nothing, and every call pays for a frame and for counting it.
         asked if asked.is_null() || asked == "speed" => Ok("-Cllvm-args=-inline-threshold=1000"),
         // It gives 42% less code, and is off because calls then take 12% more gas. It is for a cell that nears the limit on

@@ -242,7 +242,7 @@ impl<'a> Plan<'a> {
     /// An answer handler ends the calls that have forwarded, so its own reply and refusal count too.
     fn answers(&self) -> Option<(Obstacle<'a>, String)> {
         let but = ", but the cell has calls that await answers";
-        let mend = "Try again when it has none, or keep the old handler and give a new one another name";
+        let mend = "Try again when it has none, for which `tess pause` turns its clients away, or keep the old handler and give a new one another name";
         let why = self.old.handlers_of("answer:").find_map(|(name, old)| {
             let change = match self.new.handlers.get(&format!("answer:{name}")) {
                 Some(new) => new.change_from(old, name),

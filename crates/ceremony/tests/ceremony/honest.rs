@@ -75,6 +75,8 @@ fn a_mistake_in_the_roster_is_named() {
     assert!(refusal(&[&ann, &bo]).contains("subnet 0 has 2 nodes"));
     assert!(refusal(&[&ann, &Entry { voting: ann.voting, ..bo }]).contains("of bo is there twice"));
     assert!(refusal(&[&ann, &entry("cy", 2)]).contains("subnet 1 has no nodes"));
+    let joined = format!("operator = '{}'\n\u{feff}{}", ann.link, ann.to_toml().unwrap());
+    assert!(Roster::parse(&joined).unwrap_err().to_string().contains("line 2 begins with a byte order mark"));
     let zeros = tess_crypto::PublicKey([0; 32]);
     assert!(refusal(&[&Entry { voting: zeros, ..ann.clone() }]).contains("small order"));
     assert!(refusal(&[&Entry { link: zeros, ..ann.clone() }]).contains("small order"));

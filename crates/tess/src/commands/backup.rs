@@ -7,9 +7,10 @@
 //! The source may also hold a chain that a restore has left, with genuine certificates. So the state's height
 //! and its time must both lie between those that the members show before the copy and after it.
 
-use std::env;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -24,6 +25,7 @@ use tess_session::text::{certified, count};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Globals;
+use crate::commands::transfer::unless_interrupted;
 use crate::output::Exit;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,7 +63,8 @@ pub(crate) async fn backup(args: Backup, globals: &Globals) -> Result<Exit> {
     let needed = await_saved_calls(&pool, &args.from).await?;
     // In a disaster an old state is worth copying, but a schedule that names this node must not take it for a fresh one.
     let copied =
-        learning_subnets(&pool, |network| tess_backup::export(network, &args.from, &args.folder)).await?;
+        learning_subnets(&pool, async |network| tess_backup::export(network, &args.from, &args.folder))
+            .await?;
     let header = copied.certificate.header;
     let (trouble, advice) = match needed {
         Some(Saved { height, .. }) if header.height < height => {
@@ -97,7 +100,7 @@ struct Saved {
 async fn await_saved_calls(pool: &ConnectionPool, admin: &str) -> Result<Option<Saved>> {
     let deadline = Instant::now() + pool.timeout();
     let id = loop {
-        match learning_subnets(pool, |network| tess_backup::subnet_of(network, admin)).await? {
+        match learning_subnets(pool, async |network| tess_backup::subnet_of(network, admin)).await? {
             Some(id) => break id,
             None if Instant::now() >= deadline => return Ok(None),
             None => sleep(POLL_INTERVAL).await,
@@ -179,8 +182,15 @@ pub(crate) async fn verify(args: Verify, globals: &Globals) -> Result<Exit> {
     let pool = pool(globals)?;
     let Some(folder) = args.folder else { return verify_sign_offs(globals) };
     let scratch = tempfile::tempdir_in(args.scratch.unwrap_or_else(env::temp_dir))?;
-    let copied =
-        learning_subnets(&pool, |network| tess_backup::verify(network, &folder, scratch.path())).await?;
+    let check = async |network: &Network| {
+        let (network, folder, scratch) = (network.clone(), folder.clone(), scratch.path().to_owned());
+        tess_threads::run_blocking(move || tess_backup::verify(&network, &folder, &scratch)).await
+    };
+    let Some(copied) = unless_interrupted(learning_subnets(&pool, check)).await? else {
+        // The copy goes on until its folder is gone, and may add a file meanwhile.
+        while fs::remove_dir_all(&scratch).is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty) {}
+        bail!("the check was interrupted");
+    };
     report(globals, &folder, &copied, "checked")
 }
 
@@ -222,8 +232,8 @@ fn pool(globals: &Globals) -> Result<ConnectionPool> {
 }
 
 /// Runs `step` again if it meets an added subnet, once the network has proven that subnet's key.
-async fn learning_subnets<T>(pool: &ConnectionPool, step: impl Fn(&Network) -> Result<T>) -> Result<T> {
-    let end = step(pool.network());
+async fn learning_subnets<T>(pool: &ConnectionPool, step: impl AsyncFn(&Network) -> Result<T>) -> Result<T> {
+    let end = step(pool.network()).await;
     let Some(&tess_backup::UnknownSubnet(id)) = end.as_ref().err().and_then(|error| error.downcast_ref())
     else {
         return end;
@@ -231,7 +241,7 @@ async fn learning_subnets<T>(pool: &ConnectionPool, step: impl Fn(&Network) -> R
     pool.find_subnet(id)
         .await
         .with_context(|| format!("the network file has no subnet {id}, so the nodes must prove its key"))?;
-    step(pool.network())
+    step(pool.network()).await
 }
 
 fn network_file(globals: &Globals) -> Result<PathBuf> {

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::StreamExt;
 use serde_json::json;
 use tess_ceremony::{Keys, ReshareOrder};
 use tess_client::{Client, ConnectionPool, Options, Page};
-use tess_node::{Config, IdentityFile, KeyFolder};
+use tess_node::{Config, DataFolder, IdentityFile, KeyFolder};
 use tess_protocol::epoch::{Change, EpochConfig, Membership, PendingChange};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{SubnetId, decode};
@@ -71,6 +71,17 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             )
         })?),
     };
+    // A container's volume has other paths on its host. The new shares would be saved where the node never looks.
+    ensure!(
+        share.is_none() || DataFolder::exists(&config.data)?,
+        "nothing was changed: {} is no node's data folder, so the node may not see this key folder either. Run this where the node \
+         runs, with its volumes",
+        config.data.display()
+    );
+    let file = args.out.unwrap_or_else(|| args.config.with_file_name(format!("resharing-{epoch}.json")));
+    tempfile::tempfile_in(std::path::absolute(&file)?.with_file_name(".")).with_context(|| {
+        format!("nothing was changed: {} cannot be written. Name another file with --out", file.display())
+    })?;
     output.remark(format!("Subnet {subnet} has certified order {epoch}, for new shares of its key."));
     for (seat, new) in newcomers.iter().map(|seat| (seat, &order.members[usize::from(seat.0)])) {
         output.remark(format!("Seat {seat} goes to {:?}, whose voting key is {}.", new.name, new.voting));
@@ -92,7 +103,6 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         Ok(order.sign_off(rounds, &keys, shares.membership).await?)
     });
     let result = result.await?;
-    let file = args.out.unwrap_or_else(|| args.config.with_file_name(format!("resharing-{epoch}.json")));
     secrets::write_durably(
         &std::path::absolute(&file)?,
         secrets::PUBLIC,

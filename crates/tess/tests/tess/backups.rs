@@ -254,3 +254,21 @@ async fn a_backup_of_a_node_that_runs_an_older_release_is_refused_before_anythin
 
     assert!(files() == before && !site.path("new").exists());
 }
+
+/// Bug 4245.
+#[tokio::test]
+async fn a_check_that_is_interrupted_leaves_no_copy() {
+    let site = Site::with_counter(Options { nodes: 1, ..options() }).await;
+    crate::migrations::deploy_orders(&site, 300_000).await;
+    site.back_up("safe");
+    fs::create_dir(site.path("scratch")).unwrap();
+    let copies = || Vec::from_iter(fs::read_dir(site.path("scratch")).unwrap().map(|it| it.unwrap().path()));
+
+    let mut check = site.command("verify safe --scratch scratch").spawn().unwrap();
+    while !copies().iter().any(|it| it.join("owner.json").exists()) && check.try_wait().unwrap().is_none() {}
+    if check.try_wait().unwrap().is_none() {
+        crate::desk::signal(&check, "TERM");
+    }
+
+    assert!(check.wait().unwrap().code().is_some() && copies().is_empty());
+}

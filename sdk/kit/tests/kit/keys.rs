@@ -79,19 +79,21 @@ fn a_type_that_is_no_key_is_told_how_to_become_one() {
 
 #[test]
 fn a_crate_that_asks_for_size_gets_less_code_that_does_the_same() {
-    let [fast, small, misspelt] = ["speed", "size", "sise"].map(|optimize| {
+    let settings = ["optimize = 'speed'", "optimize = 'size'", "optimize = 'sise'", "optimise = 'size'"];
+    let [fast, small, misspelt, unknown] = settings.map(|setting| {
         let source = include_str!("../../../../testing/cells/listings/src/lib.rs")
             .split_once("prelude::*;")
             .unwrap()
             .1;
         in_a_crate("", source, |folder| {
             let manifest = std::fs::read_to_string(folder.join("Cargo.toml")).unwrap();
-            let option = format!("\n[package.metadata.tess]\noptimize = '{optimize}'");
+            let option = format!("\n[package.metadata.tess]\n{setting}");
             std::fs::write(folder.join("Cargo.toml"), manifest + &option).unwrap();
             tess_build::build_cell(folder)
         })
     });
     assert!(misspelt.unwrap_err().to_string().contains("must be \"speed\" or \"size\""));
+    assert!(unknown.unwrap_err().to_string().contains("its only setting is `optimize`"));
     let (fast, small) = (fast.unwrap(), small.unwrap());
     assert!(small.len() < fast.len(), "{} and {}", small.len(), fast.len());
     let ((mut net, cell), ann) = (start(&Module::from_wasm(&fast)), User::named("ann"));
