@@ -648,7 +648,8 @@ async fn a_handover_on_a_parted_chain_retires_no_other_subnets_delegate() {
 #[tokio::test]
 async fn a_handover_on_a_tenants_parted_chain_retires_no_other_subnets_delegate() {
     let site = Site::with_counter(small(2)).await;
-    let owner: tess_crypto::SecretKey = tess_session::secrets::read(&site.path(".tess/user.key")).unwrap();
+    let seed = hex::FromHex::from_hex(fs::read_to_string(site.path(".tess/user.key")).unwrap().trim());
+    let owner = tess_crypto::SecretKey::from_seed(seed.unwrap());
     let actions = [
         Action::HandOver { signers: Ownership::sole(owner.public()).signers, delegate: None },
         Action::Manage { only_on: None, tasks: vec![tess_protocol::directory::Task::SetPassPolicy(None)] },

@@ -43,7 +43,7 @@ async fn an_export_without_a_subnet_needs_the_same_word_and_that_subnet_and_then
         1,
         "nothing was changed: the export needs a subnet 1",
     );
-    smaller.expect("cells", 0, "no cell");
+    smaller.expect("cells", 0, "0 cells");
     drop(smaller);
     let new = destination(two_subnets(), &file).await;
     new.expect("import all.export", 1, "nothing was changed: subnet 1 was down at the export");
