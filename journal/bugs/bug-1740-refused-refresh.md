@@ -15,3 +15,5 @@ The same mistake was beside it. A refused refresh left the mark `state-refresh-u
 **Cost.** A source that is behind no longer mends a damaged proof. A large refresh still spills what it fetched into the folder before it is refused, beside the kept state.
 
 We read that last case again for version 16. The spill's manifest names the kept state unchanged, and what it fetched is used again only by its hash. So it costs room, and neither loses data nor changes what a restore gives.
+
+Since [bug 4248](bug-4248-failed-refreshes-filled-the-disk.md), a refusal frees that room.

@@ -52,6 +52,8 @@ pub(crate) fn copy(
     if state.has_old_format() {
         state.reset();
     }
+    // Each copy that failed has left what it fetched. One of them serves as well as all.
+    trim(&mut state, 1)?;
     let mut bytes = 0;
     let mut attempt = |state: &mut State| {
         let certificate = check(network, subnet, source.certificate()?)?;
@@ -90,6 +92,23 @@ pub(crate) fn copy(
     // An interrupted copy leaves bytes past the end of its segments, which would pass for those of a lost manifest.
     tess_state::cut_segments_to_manifest(&*to)?;
     Ok(Copied { certificate, bytes, passed_over: source.passed_over(), mended })
+}
+
+/// Frees all that failed copies have fetched into the folder, beside its state.
+pub(crate) fn discard_fetched(folder: Arc<DataFolder>) -> Result<()> {
+    let (mut state, _) = State::open(folder, MEMORY_BUDGET_BYTES)?;
+    if state.unread_at_open().is_empty() && !state.has_old_format() {
+        trim(&mut state, 0)?;
+    }
+    Ok(())
+}
+
+fn trim(state: &mut State, partial_tries: usize) -> Result<()> {
+    if let Some(first) = state.trim_partial_tries(partial_tries)? {
+        write(state, first)?;
+        state.clean()?;
+    }
+    Ok(())
 }
 
 /// Rule `disk.scrub`. Forgets all but the sound records of the last checkpoint, whose files stay until the next is durable.

@@ -15,6 +15,7 @@ mod restore;
 mod shelf;
 mod tip;
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,7 +28,7 @@ use tess_protocol::{Certificate, Height, Network, NodeId, NodeIndex, PROTOCOL_VE
 use tess_replica::{DiskVersion, PeerMessage};
 
 pub use crate::copy::UnknownSubnet;
-use crate::copy::{Source, check, copy};
+use crate::copy::{Source, check, copy, discard_fetched};
 use crate::remote::Remote;
 pub use crate::restore::Restore;
 use crate::shelf::{Shelf, UNFINISHED};
@@ -61,6 +62,8 @@ pub fn reserve(admin: &str, height: Height) -> Result<bool> {
 /// backup that was there stays whole. It ends with the checks that [`verify`] and a restore begin with.
 pub fn export(network: &Network, admin: &str, path: &Path) -> Result<Copied> {
     check_release(admin)?;
+    // A large state has hundreds of segments, which stay open.
+    tess_node::raise_open_files();
     let mut node = Remote::new(admin);
     let offer = node.certificate()?;
     let subnet = check(network, offer.header.subnet, offer)?.header.subnet;
@@ -80,8 +83,12 @@ pub fn export(network: &Network, admin: &str, path: &Path) -> Result<Copied> {
         // A kept tip is never older than its state, so it is replaced first. The first one comes after, and shows that there is a state.
         held.iter().try_for_each(|_| fetched.keep(&folder))
     });
+    let is_refused = copied.as_ref().is_err_and(|error| error.is::<NoSuccessor>());
+    // No later refresh can use another chain's records, and one may fit where this did not if it has all the room.
+    let is_freed =
+        (is_refused || copied.as_ref().is_err_and(is_full_disk)).then(|| discard_fetched(folder.clone()));
     // The mark would excuse later damage, and a refusal has torn nothing.
-    if !was_unfinished && copied.as_ref().is_err_and(|error| error.is::<NoSuccessor>()) {
+    if !was_unfinished && is_refused && is_freed.is_some_and(|it| it.is_ok()) {
         folder.remove(UNFINISHED)?;
     }
     let copied = copied?;
@@ -109,6 +116,14 @@ fn check_release(admin: &str) -> Result<()> {
          written. Use that release's `tess` until the nodes are upgraded"
     );
     Ok(())
+}
+
+fn is_full_disk(error: &anyhow::Error) -> bool {
+    let kind = |cause: &(dyn std::error::Error + 'static)| cause.downcast_ref().map(io::Error::kind);
+    error
+        .chain()
+        .filter_map(kind)
+        .any(|it| matches!(it, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 fn open_to_refresh(network: &Network, subnet: SubnetId, path: &Path) -> Result<DataFolder> {

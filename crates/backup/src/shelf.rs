@@ -28,6 +28,7 @@ pub(crate) struct Shelf {
 
 impl Shelf {
     pub(crate) fn open(path: &Path, network: &Network) -> Result<Self> {
+        tess_node::raise_open_files();
         Self::in_folder(Arc::new(DataFolder::read_only(path)?), path, network)
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tess_crypto::Hash;
 use tess_failpoints::probe;
 
-use super::partial_trie::Graft;
+use super::partial_trie::{Graft, PartialTries};
 use super::{SnapshotRequest, SnapshotResponse, WANTS_PER_REQUEST_MAX, Want};
 use crate::{Checkpoint, Error, State, VersionNumber, hashing};
 
@@ -190,6 +190,22 @@ impl Download {
                 wants.rotate_left(first);
             }
         }
+    }
+}
+
+impl State {
+    /// Gives up all but the `count` largest of the partial tries that earlier downloads left on the disk, so that cleaning frees their
+    /// room. No download may have begun since the state was opened. Write the result like any checkpoint.
+    pub fn trim_partial_tries(&mut self, count: usize) -> Result<Option<Checkpoint>, Error> {
+        let (PartialTries { tries, fetched_bytes, .. }, nodes) =
+            (&mut self.partial_tries, &mut self.trie.nodes);
+        if tries.len() <= count {
+            return Ok(None);
+        }
+        tries.sort_by_key(|it| nodes.slots.nodes().stored(it.root).map_or(0, |it| it.subtree_bytes()));
+        tries.drain(..tries.len() - count).for_each(|it| nodes.release(it.root));
+        *fetched_bytes = tries.iter().map(|it| it.fetched_bytes).sum();
+        self.checkpoint_partial_tries().map(Some)
     }
 }
 

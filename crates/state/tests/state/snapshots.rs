@@ -569,6 +569,34 @@ fn a_download_beside_a_store_of_the_old_format_ends_whether_or_not_its_target_mo
     }
 }
 
+/// Bug 4248. Every row changes between two tries, and each ends half way.
+#[test]
+fn a_copy_that_fails_again_and_again_keeps_one_try_and_can_give_that_up_too() {
+    let (disk, rng) = (MemoryDisk::new(), &mut Rng::with_seed(16));
+    let first = rows(20_000, rng);
+    save(&mut Scene::new(first.clone(), open(&disk, 1 << 20).0).finish().0, 1);
+    let (state_bytes, mut model) = (disk.bytes_used(), first.clone());
+    let trimmed = |count| {
+        let (mut client, _) = open(&disk, 1 << 20);
+        let mut part = client.trim_partial_tries(count).unwrap();
+        while let Some(next) = part {
+            part = write_part(&mut client, next);
+        }
+        client
+    };
+    for version in 2..8 {
+        let mut scene = Scene::new(model, trimmed(1));
+        assert!(disk.bytes_used() < state_bytes * 5 / 2, "{} beside {state_bytes}", disk.bytes_used());
+        scene.move_on(version, rng, 1);
+        scene.run_until(|scene| scene.bytes > size(&first) / 2 && scene.spilling.is_none());
+        model = scene.model;
+    }
+
+    assert_holds(&mut trimmed(0), 1, &first);
+
+    assert!(disk.bytes_used() < state_bytes * 3 / 2, "{} beside {state_bytes}", disk.bytes_used());
+}
+
 /// Bug 142. Each refresh is interrupted once, and both of its lives save partial tries.
 #[test]
 fn a_copy_that_is_refreshed_again_and_again_frees_its_old_data() {

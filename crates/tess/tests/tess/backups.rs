@@ -272,3 +272,11 @@ async fn a_check_that_is_interrupted_leaves_no_copy() {
 
     assert!(check.wait().unwrap().code().is_some() && copies().is_empty());
 }
+
+/// Bug 4247. Like squashfs, `/proc` refuses to sync.
+#[test]
+fn a_folder_can_be_read_on_a_file_system_that_cannot_sync() {
+    use tess_disk::Disk;
+
+    DataFolder::read_only(Path::new("/proc/self")).unwrap().open("cmdline").unwrap().settle().unwrap();
+}
