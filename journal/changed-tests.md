@@ -1547,6 +1547,6 @@ These await a second reader.
 
 | Test | Change | Why |
 |---|---|---|
-| `a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole` | It restores the backup that lacks its proof, where it verified it | `tess verify` must now fail there ([bug 4089](bugs/README.md)), and a restore reads every byte too |
+| `a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole` | It restores the backup that lacks its proof, where it verified it | `tess verify` must now fail there ([bug 4089](bugs/bug-4089-verify-passed-a-backup-without-its-proof.md)), and a restore reads every byte too |
 | `bug_793_all_tries_a_handler_that_uses_a_large_map`, which was expected to fail | It expects a refusal with exit 1, in place of the handler's own failure | No cell may change in either. The handler still cannot be tried |
 | `a_local_network_listens_where_it_is_told_and_is_resumed_only_there` | It starts straight after a kill again | That had been taken out for [bug 4381](bugs/bug-4381-up-after-a-kill.md) |

@@ -805,11 +805,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4221 | [a batch of erasures stopped a bridge's keyed calls](bug-4221-erasures-stopped-a-bridge.md) |
 | 4222 | [two bridges read a stopped one's store again for every call](bug-4222-a-stopped-store-was-read-for-ever.md) |
 | 4321 | [an acknowledgement that waited was signed over and over](bug-4321-acknowledgements-were-signed-over-and-over.md) |
+| 4055 | [two runs of `tess family` at once left a family that could never change](bug-4055-two-changes-froze-a-family.md) |
+| 4067 | [owners without a delegate were sent to an order that did not exist](bug-4067-owners-were-sent-to-a-missing-order.md) |
+| 4089 | [`tess verify` passed a backup that had lost its epoch's proof](bug-4089-verify-passed-a-backup-without-its-proof.md) |
 | 4240 | [a backup that succeeded held a chain that a restore had left](bug-4240-a-backup-of-a-lost-chain.md) |
 | 4242 | [a tenant had another digest after its import into a larger network](bug-4242-another-digest-on-a-larger-network.md) |
 | 4243 | [going back from a second local upgrade lost the calls in between](bug-4243-going-back-to-a-stale-copy.md) |
 | 4244 | [an order to renew the shares gave a replaced member its seat back](bug-4244-a-renewal-gave-a-leaver-its-seat-back.md) |
 | 4245 | [`tess verify` left its copy of the state when it was stopped](bug-4245-a-stopped-check-left-its-copy.md) |
 | 4246 | [version 16 took version 17's export, and the tenant stayed closed](bug-4246-an-older-import-met-a-newer-part.md) |
+| 4247 | [a backup on a squashfs image could be neither verified nor restored](bug-4247-a-backup-on-squashfs.md) |
+| 4248 | [refreshes that failed filled the backup's disk](bug-4248-failed-refreshes-filled-the-disk.md) |
 | 4380 | [an export that lacked a subnet did not say so](bug-4380-an-export-hid-what-it-left-out.md) |
 | 4381 | [`tess up` failed straight after it had been killed](bug-4381-up-after-a-kill.md) |

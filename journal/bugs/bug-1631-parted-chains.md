@@ -24,3 +24,5 @@
 The merge broke two promises of security: [bug 1744](bug-1744-merge-past-the-guard.md) and [bug 1745](bug-1745-merge-gave-a-subnet-away.md). So "no chain's keys gain a say elsewhere" was wrong. The old bug is milder. It takes two fully signed orders of one number, loses nothing, and leaves each subnet governable with `--follow`.
 
 The action, the option and their two tests are gone. No release had them. SECURITY.md states the limit, and `subnets_that_were_given_two_orders_of_one_number_each_obey_only_their_own_chain` shows that each stays governable.
+
+`tess govern propose` now warns of a threshold at which two sets of signers need share only one key, and the manual's example is three of four.

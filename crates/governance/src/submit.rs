@@ -114,6 +114,21 @@ async fn submit_to_all(
         }
         errors = on_each(late, &submit).await;
     }
+    // An admission that was under way may have copied the tenant from before the order.
+    let changed = Vec::from_iter(taken.borrow().iter().copied());
+    if matches!(signed.order.action, Action::Manage { only_on: None, .. })
+        && tenant != TenantId::OPERATOR
+        && errors.is_empty()
+        && !changed.is_empty()
+    {
+        let submit_if_late = async |subnet| {
+            let is_late = session.has_arrived(&sender.client, tenant, subnet, &changed).await?;
+            if is_late { submit(subnet).await } else { Ok(()) }
+        };
+        errors =
+            on_each(session.pool.network().subnet_ids().filter(|it| !changed.contains(it)), submit_if_late)
+                .await;
+    }
     let failures = failures.take();
     if !errors.is_empty() {
         return Ok(Submission::Incomplete(errors));

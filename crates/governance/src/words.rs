@@ -215,6 +215,13 @@ fn task(task: &Task) -> String {
         Task::UpgradeCreatedAt(created_at, from, upgrade, kept) => {
             if_created_at(*created_at, &Task::UpgradeWithKept(*from, upgrade.clone(), kept.clone()))
         }
+        Task::Pause(Some(created_at), number, seconds) => {
+            if_created_at(*created_at, &Task::Pause(None, *number, *seconds))
+        }
+        Task::Pause(None, number, 0) => format!("End the pause of cell number {number}."),
+        Task::Pause(None, number, seconds) => {
+            format!("Turn clients' calls to cell number {number} away for {seconds} s.")
+        }
         Task::DeleteModule(module) => format!("Delete module {module}, if nothing uses it."),
         Task::SetFamily(SetFamily { name, family: None }) => {
             format!("Delete family {name:?}, where it has no members.")

@@ -146,6 +146,8 @@ pub enum Task {
     UpgradeCreatedAt(Time, Hash, Upgrade, Kept),
     /// No method does this. It lets `end_restore` do without the answer of a peer that is gone.
     GiveUpOn(SubnetId),
+    /// `pause`, for so many seconds, of the cell with this creation time and number.
+    Pause(Option<Time>, u32, u32),
 }
 
 impl Task {
@@ -171,6 +173,7 @@ impl Task {
             | Self::UpgradeWithKept(_, Upgrade { number, .. }, _) => Some((number, None)),
             Self::DeleteCreatedAt(time, number)
             | Self::UpgradeCreatedAt(time, _, Upgrade { number, .. }, _) => Some((number, Some(time))),
+            Self::Pause(created_at, number, _) => Some((number, created_at)),
             _ => None,
         }
     }

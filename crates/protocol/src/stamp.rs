@@ -135,6 +135,7 @@ impl Task {
             | Self::UpgradeFrom(..)
             | Self::UpgradeWithKept(..)
             | Self::UpgradeCreatedAt(..)
+            | Self::Pause(..)
             | Self::Delete(_)
             | Self::DeleteCreatedAt(..)
             | Self::GiveUpOn(_)

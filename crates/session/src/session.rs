@@ -169,6 +169,37 @@ impl Session {
         self.load_heights(&self.client)
     }
 
+    /// Whether `subnet` has the tenant, once every admission has ended that may have copied it from one of the `changed` subnets before
+    /// they were changed. The question follows that copy through the same stream.
+    pub async fn has_arrived(
+        &self,
+        client: &Client,
+        tenant: TenantId,
+        subnet: SubnetId,
+        changed: &[SubnetId],
+    ) -> Result<bool> {
+        let ask = |called: &SubnetId| self.ask_through(client, tenant, *called, subnet);
+        futures_util::future::try_join_all(changed.iter().map(ask)).await?;
+        self.client.see(subnet, client.seen(subnet));
+        Ok(self.pool.manager(client, subnet, tenant).tenant().await?.is_some())
+    }
+
+    async fn ask_through(
+        &self,
+        client: &Client,
+        tenant: TenantId,
+        called: SubnetId,
+        subnet: SubnetId,
+    ) -> Result<()> {
+        // The question changes nothing, so its outcome must not pass for that of the command.
+        self.pool.manager(client, called, tenant).catch_up_on(subnet).await.map_err(|error| {
+            anyhow!(
+                "subnet {called} got no answer from subnet {subnet}, so the command is not done; run it again. After a restore, \
+                 the operator must first run `tess realign`. The question ended so: {error}"
+            )
+        })
+    }
+
     /// Before a command leaves `subnet` alone because of what it reads there, this makes sure that those reads show all that was done to
     /// the tenant before now. The owner's own call proves that. Where the key is not the owner, the subnet `called` asks for it.
     pub async fn catch_up_with(
@@ -186,13 +217,7 @@ impl Session {
         self.catch_up(subnet).await?;
         let was_owner = is_owner().await?;
         if !was_owner {
-            // The question changes nothing, so its outcome must not pass for that of the command.
-            self.pool.manager(&self.client, called, tenant).catch_up_on(subnet).await.map_err(|error| {
-                anyhow!(
-                    "subnet {called} got no answer from subnet {subnet}, so the command is not done; run it again. After a restore, \
-                     the operator must first run `tess realign`. The question ended so: {error}"
-                )
-            })?;
+            self.ask_through(&self.client, tenant, called, subnet).await?;
         }
         if was_owner || is_owner().await? {
             manager.guard_reads_beside_upgrades().await.with_context(|| format!("on subnet {subnet}"))?;

@@ -257,12 +257,38 @@ impl Runner<'_> {
                 | INTRODUCE
                 | CENSUS
                 | BARRIER
+                | PEER_HEIGHT
                 | COMPLETE_ADMISSION
                 | UPLOAD
         ) {
             Ok(())
         } else {
-            Err(invalid(format!("this key is not the delegate, so it can `{method}` only by an order")))
+            let has_task = matches!(
+                method,
+                ADMIT
+                    | SET_QUOTAS
+                    | LIMIT_MODULES
+                    | SUSPEND
+                    | RESUME
+                    | SET_MEMORY
+                    | SET_WIDTH
+                    | DEPLOY
+                    | CREATE
+                    | UPGRADE
+                    | UPGRADE_FROM
+                    | DELETE
+                    | DELETE_MODULE
+                    | SET_FAMILY
+                    | SET_FAMILY_MODULE
+                    | SET_PASS_POLICY
+                    | PAUSE
+            );
+            Err(invalid(match has_task {
+                true => format!("this key is not the delegate, so it can `{method}` only by an order"),
+                false => {
+                    format!("only the delegate can `{method}`, and this key is not. A handover can name one")
+                }
+            }))
         }
     }
 

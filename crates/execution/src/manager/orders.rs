@@ -18,6 +18,7 @@ use tess_protocol::catalog::{self, CellEntry};
 use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrder, Signers, Task};
 use tess_protocol::introduction::Arrival;
 use tess_protocol::manager::{Kept, Tenant};
+use tess_protocol::pause::Paused;
 use tess_protocol::restore::{Consulted, Part};
 use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
@@ -163,6 +164,11 @@ impl Runner<'_> {
             Task::Delete(number) | Task::DeleteCreatedAt(_, number) => {
                 self.delete(CellId { number, ..call.cell() })
             }
+            Task::Pause(_, number, seconds) => super::pauses::set(
+                self.ctx(),
+                call.cell(),
+                (Paused { number: Some(number), module: None }, seconds),
+            ),
             Task::DeleteModule(module) => self.delete_module(call.cell().tenant, module),
             Task::SetFamily(set) => self.set_family(call.cell(), set),
             Task::SetPassPolicy(policy) => self.set_pass_policy(call.cell().tenant, policy),

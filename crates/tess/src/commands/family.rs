@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use serde_json::json;
-use tess_client::Manager;
+use tess_client::{Error, Manager};
 use tess_crypto::Hash;
 use tess_governance::delegate;
 use tess_interface::Interface;
@@ -52,6 +52,7 @@ pub(crate) struct Plan {
     /// Those in its lists whose own copies do not yet say so.
     new_homes: Vec<SubnetId>,
     old_module: Option<Hash>,
+    copies: Vec<(SubnetId, Option<Family>)>,
 }
 
 /// The family as each subnet that has the tenant has it. All must answer, since a silent one may have another list.
@@ -65,17 +66,30 @@ pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetI
 }
 
 /// Repeats a change on any subnet that has got the tenant since it was made on those that were `admitted`. An admission that was
-/// under way may have copied the families from before.
+/// under way may have copied the tenant from before.
 pub(crate) async fn on_late_subnets(
     session: &Session,
     admitted: &[SubnetId],
     change: impl AsyncFn(SubnetId) -> Result<()>,
 ) -> Vec<anyhow::Error> {
-    let change_if_admitted = async |subnet| {
-        let manager = session.catch_up_with(subnet, session.tenant, admitted[0]).await?;
-        if manager.tenant().await?.is_some() { change(subnet).await } else { Ok(()) }
-    };
     let others = Vec::from_iter(session.pool.network().subnet_ids().filter(|it| !admitted.contains(it)));
+    on_arrivals(session, admitted, others, change).await
+}
+
+/// The same, for only these `others`.
+pub(crate) async fn on_arrivals(
+    session: &Session,
+    admitted: &[SubnetId],
+    others: Vec<SubnetId>,
+    change: impl AsyncFn(SubnetId) -> Result<()>,
+) -> Vec<anyhow::Error> {
+    let change_if_admitted = async |subnet| {
+        if session.has_arrived(&session.client, session.tenant, subnet, admitted).await? {
+            session.manager(subnet).guard_reads_beside_upgrades().await?;
+            change(subnet).await?;
+        }
+        Ok(())
+    };
     on_each(others, change_if_admitted).await
 }
 
@@ -145,33 +159,69 @@ impl Args {
             old.is_some() && family.lives_on(*subnet) && !copy.as_ref().is_some_and(|it| it.lives_on(*subnet))
         };
         let new_homes = copies.iter().filter(is_new_home).map(|(subnet, _)| *subnet).collect();
-        Ok(Plan { release, name, family, old_module: old.map(|old| old.module), admitted, new_homes })
+        let old_module = old.map(|old| old.module);
+        Ok(Plan { release, name, family, old_module, admitted, new_homes, copies })
     }
+}
+
+/// No list can be taken back, so two runs must not give different ones to different subnets. This fixes the nonce of the next call to
+/// `leader`, and then uses up a nonce on every other subnet, and reads its copy again. So of two runs with the tenant's key, at least
+/// one finds the other's list, or has its first change rejected.
+async fn exclude_other_runs(
+    session: &Session,
+    leader: SubnetId,
+    name: &str,
+    copies: &[(SubnetId, Option<Family>)],
+) -> Result<()> {
+    // The two kinds of guard are different calls. Two runs that signed the same call would share its nonce.
+    session.manager(leader).guard_reads().await?;
+    let lists = |copy: &Option<Family>| Vec::from_iter(copy.iter().flat_map(Family::lists).cloned());
+    let check = async |(subnet, copy): &(SubnetId, _)| {
+        let manager = session.owners_manager(*subnet).await?;
+        if *subnet != leader {
+            manager.guard_reads_beside_upgrades().await?;
+        }
+        ensure!(
+            lists(&manager.family(name).await?) == lists(copy),
+            "nothing was changed, since another command has changed family `{name}` meanwhile. See `tess families`, and run this again"
+        );
+        Ok(())
+    };
+    try_join_all(copies.iter().map(check)).await.map(drop)
 }
 
 pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
     delegate::check_is_not_retired(&session, session.tenant, session.client.public()).await?;
-    let Plan { release, name, family, admitted, new_homes, old_module } = args.plan(&session).await?;
+    let Plan { release, name, family, admitted, new_homes, old_module, copies } = args.plan(&session).await?;
     let set = SetFamily { name: name.clone(), family: Some(family.clone()) };
+    // A subnet that is new to the family must be ready before any other passes requests on to it.
+    let first = admitted[0];
+    let adds_a_list = copies.iter().flat_map(|(_, copy)| copy).any(|copy| !copy.continues(&family));
+    let leader = Some(*new_homes.first().unwrap_or(&first)).filter(|_| adds_a_list);
+    let has_led = std::cell::Cell::new(false);
     let set_on = async |subnet| {
         let manager = session.owners_manager(subnet).await?;
         if family.lives_on(subnet) {
             manager.deploy(&release.wasm).await?;
         }
+        if leader == Some(subnet) && !has_led.replace(true) {
+            exclude_other_runs(&session, subnet, &name, &copies).await?;
+        }
         Ok(manager.set_family(&set).await.map(drop)?)
     };
-    // A subnet that is new to the family must be ready before any other passes requests on to it. Apart from that, every run
-    // begins with the same subnet, so of two that race with other lists, one is stopped before it reaches another.
-    let first = admitted[0];
     let begin = async {
         for subnet in new_homes.iter().chain([&first]) {
             set_on(*subnet).await?;
         }
         Ok(())
     };
-    deploy::releasing(&release, *session.output, begin).await?;
+    deploy::releasing(&release, *session.output, begin).await.inspect_err(|error| {
+        if matches!(error.downcast_ref(), Some(Error::Unknown { .. })) {
+            session.output.remark("Another command may be using this key. See `tess families`. It is safe to run this one again.");
+        }
+    })?;
     let mut errors =
         on_each(admitted[1..].iter().copied().filter(|it| !new_homes.contains(it)), set_on).await;
     errors.extend(on_late_subnets(&session, &admitted, set_on).await);

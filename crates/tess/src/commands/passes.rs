@@ -1,6 +1,6 @@
 //! `tess passes`: requiring passes of a tenant's callers, and issuing them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
@@ -9,9 +9,9 @@ use tess_cluster::Folder;
 use tess_crypto::PublicKey;
 use tess_governance::delegate;
 use tess_protocol::{Pass, PassPolicy, PassSubject, TenantId, Time};
+use tess_session::NOT_ADMITTED;
 use tess_session::text::certified;
 use tess_session::values::public_key;
-use tess_session::{NOT_ADMITTED, on_each};
 
 use crate::Globals;
 use crate::output::Exit;
@@ -93,25 +93,19 @@ async fn set_policy(policy: Option<PassPolicy>, globals: &Globals) -> Result<Exi
         );
         Ok(true)
     };
-    let (called, skipped) = (Cell::new(None), RefCell::new(Vec::new()));
+    let (changed, skipped) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
     let first_try = async |subnet| {
         session.catch_up(subnet).await?;
-        if set_if_admitted(subnet).await? {
-            called.set(Some(subnet))
-        } else {
-            skipped.borrow_mut().push(subnet)
-        }
+        let is_changed = set_if_admitted(subnet).await?;
+        if is_changed { &changed } else { &skipped }.borrow_mut().push(subnet);
         Ok(())
     };
-    let mut errors = session.on_subnets(None, first_try).await;
-    if let Some(called) = called.get() {
-        let second_try = async |subnet| {
-            session.catch_up_with(subnet, tenant, called).await?;
-            set_if_admitted(subnet).await.map(drop)
-        };
-        errors.extend(on_each(skipped.take(), second_try).await);
-    } else {
+    let (mut errors, changed) = (session.on_subnets(None, first_try).await, changed.take());
+    if changed.is_empty() {
         ensure!(!errors.is_empty(), "no subnet has a tenant {tenant}. {NOT_ADMITTED}");
+    } else {
+        let second_try = async |subnet| set_if_admitted(subnet).await.map(drop);
+        errors.extend(super::family::on_arrivals(&session, &changed, skipped.take(), second_try).await);
     }
     Ok(session.output.errors(errors))
 }

@@ -1,5 +1,6 @@
 use anyhow::Result;
 use serde_json::json;
+use tess_protocol::CellId;
 use tess_protocol::pause::{PAUSE_SECONDS_MAX, Paused};
 use tess_session::text::certified;
 
@@ -21,13 +22,20 @@ pub(crate) struct Args {
     end: bool,
 }
 
-pub(crate) async fn run(Args { cell, seconds, end }: Args, globals: &Globals) -> Result<Exit> {
+impl Args {
+    /// The cell, and for how many seconds it is to be paused.
+    pub(crate) async fn resolve(&self, session: &Session) -> Result<(CellId, u32)> {
+        Ok((session.cell(&self.cell).await?, if self.end { 0 } else { self.seconds }))
+    }
+}
+
+pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let session = Session::open(globals).await?;
     let _turn = session.home.take_turn(session.client.public())?;
-    let (cell, seconds) = (session.cell(&cell).await?, if end { 0 } else { seconds });
+    let (cell, seconds) = args.resolve(&session).await?;
     let manager = session.owners_manager_of(cell.subnet, cell.tenant).await?;
     let receipt = manager.pause(Paused { number: Some(cell.number), module: None }, seconds).await?;
-    let state = if end { "is no longer paused".into() } else { format!("is paused for {seconds} s") };
+    let state = if args.end { "is no longer paused".into() } else { format!("is paused for {seconds} s") };
     session.output.result(
         json!({ "cell": cell.to_string(), "seconds": seconds, "height": receipt.height }),
         format!("Cell {cell} {state}: {}.", certified(&receipt.certificate)),

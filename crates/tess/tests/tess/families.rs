@@ -4,9 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use serde_json::{Value, json};
+use tess_cluster::Options;
 
 use crate::desk::Desk;
 use crate::net::room;
+use crate::site::{Site, options};
 use crate::stored_types::build;
 
 const HOUSE: &str = r#"#[call] fn release() -> u8 { 1 } #[answer] fn opened(_answer: Answer<Created, Raw>) {}
@@ -95,4 +97,25 @@ async fn an_upgrade_of_all_by_a_cell_that_is_no_member_takes_no_family_back_to_a
     assert_eq!(["a", "c"].map(|member| release(&desk, member)), [1, 2]);
 
     assert_eq!(desk.json("deploy second.wasm --name house --all")["cells"], 3);
+}
+
+/// Bug 4055. Two machines have the tenant's key, and each names another subnet.
+#[tokio::test]
+async fn two_changes_of_a_familys_subnets_at_once_leave_it_with_one_history() {
+    let site = Site::with_counter(Options { subnets: 3, nodes: 1, ..options() }).await;
+    std::fs::create_dir(site.path("other")).unwrap();
+    for file in ["network.json", "user.key"] {
+        std::fs::copy(site.path(".tess").join(file), site.path("other").join(file)).unwrap();
+    }
+    for race in 0..6 {
+        let family = format!("family probe.wasm --name lot{race}");
+        site.json(&format!("{family} --creator counter --subnets 0,{}", race % 2));
+        let second = if race % 2 == 0 { 1 } else { 0 };
+        let runs = [format!("{family} --subnets 2"), format!("{family} --subnets {second} --dir other")];
+        for mut run in runs.map(|line| site.command(&line).spawn().unwrap()) {
+            run.wait().unwrap();
+        }
+
+        site.json(&format!("{family} --no-creators --subnets 1,2"));
+    }
 }

@@ -177,3 +177,26 @@ async fn a_signer_is_not_misled_by_an_altered_foreign_or_rival_order() {
     site.expect("govern sign order.json", 1, "you have signed another order 1");
     site.json(&format!("govern sign order.json --instead-of {}", hash.as_str().unwrap()));
 }
+
+/// Bug 4067.
+#[tokio::test]
+async fn owners_without_a_delegate_pause_a_cell_by_an_order_and_are_sent_to_no_other() {
+    let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
+    let partner = site.party("partner", "whoami", "key");
+    site.expect(
+        &format!("govern propose owners {} {partner} --threshold 1 --out weak.json", site.whoami()),
+        0,
+        "part their chains",
+    );
+    site.enact(&format!("owners {} {partner}", site.whoami()), &[".tess", "partner"]);
+    site.expect("pause counter", 3, "only by an order");
+    site.expect("cancel-upgrade counter", 3, "A handover can name one");
+
+    let meaning = site.enact("pause counter --seconds 900", &[".tess", "partner"]);
+
+    assert!(meaning.contains("to cell number 1 away for 900 s"), "{meaning}");
+    let (code, said) = site.run("call counter add 1 --timeout 2 --key other.key");
+    assert!(code != 0 && said.contains("paused"), "{said}");
+    site.enact("pause counter --end", &[".tess", "partner"]);
+    site.add(0);
+}

@@ -310,6 +310,10 @@ async fn commands_see_past_an_old_state_of_the_second_subnet(clocks_ahead: Durat
     reader.see(SECOND, Height(admit(1)["height"].as_u64().unwrap()));
     let copy = site.pool().manager(&reader, SECOND, tess_protocol::TenantId(1)).family("lot").await.unwrap();
     assert!(code == 0 && copy.is_none(), "{said}");
+    site.draft("passes waive", &[".tess"]);
+    let submit = format!("govern submit {}", site.path("order.json").display());
+    let (code, said) = unadmitted.clone().run(&site, &submit).await;
+    assert!(code == 0 && said.contains("Subnet 1 has taken order 1"), "{said}");
     let (code, said) = unadmitted.clone().run(&site, "deploy probe.wasm --name other").await;
     assert!(code == 1 && said.contains("has a cell named `other` after all"), "{said}");
     let (code, said) = unadmitted.run(&site, "deploy probe.wasm --name counter --all --json").await;

@@ -15,7 +15,7 @@ use tess_protocol::{CellId, SubnetId, TenantId, encode};
 use tess_session::values::public_key;
 
 use super::orders::print;
-use crate::commands::{admit, build, delete, deploy, family, passes, size, suspend};
+use crate::commands::{admit, build, delete, deploy, family, passes, pause, size, suspend};
 use crate::output::Exit;
 use crate::session::Session;
 use crate::{Globals, upgrade_path};
@@ -111,6 +111,8 @@ enum Proposal {
     Family(family::Args),
     /// A tenant's owners: delete a cell, a family or one module, as `tess delete` does
     Delete(delete::Args),
+    /// A tenant's owners: turn clients' calls to a cell away for a while, as `tess pause` does
+    Pause(pause::Args),
     /// A tenant's owners: require passes, or waive them
     #[command(subcommand)]
     Passes(passes::Policy),
@@ -153,6 +155,7 @@ pub(super) async fn run(Args { proposal, out, follow }: Args, globals: &Globals)
         | Proposal::Deploy(_)
         | Proposal::Family(_)
         | Proposal::Delete(_)
+        | Proposal::Pause(_)
         | Proposal::Passes(_) => session.tenant,
         _ => TenantId::OPERATOR,
     };
@@ -172,6 +175,12 @@ impl Proposal {
             Self::Governors(HandOver { keys, threshold, delegate })
             | Self::Owners(HandOver { keys, threshold, delegate }) => {
                 let threshold = threshold.unwrap_or((keys.len() / 2 + 1) as u8);
+                if keys.len() > 1 && 2 * usize::from(threshold) < keys.len() + 2 {
+                    session.output.remark(
+                        "warning: two sets of signers need share at most one key, so that key's holder could give two subnets different \
+                         orders of one number, and part their chains for good. Three of four keys, or four of six, prevent that.",
+                    );
+                }
                 let delegate = delegate.or((keys.len() == 1).then(|| keys[0]));
                 Action::HandOver { signers: Signers { threshold, keys }, delegate }
             }
@@ -223,6 +232,15 @@ impl Proposal {
                 manage(
                     Some(cell.subnet.0),
                     [Task::delete(cell.number, directory::creation_time(session, cell).await?)],
+                )
+            }
+            Self::Pause(args) => {
+                let (cell @ CellId { subnet, tenant, number }, seconds) = args.resolve(session).await?;
+                ensure!(tenant == session.tenant, "cell {cell} is of tenant {tenant}; say so with --tenant");
+                session.module_of(cell).await?;
+                manage(
+                    Some(subnet.0),
+                    [Task::Pause(directory::creation_time(session, cell).await?, number, seconds)],
                 )
             }
             Self::Passes(policy) => manage(None, [Task::SetPassPolicy(policy.resolve(globals)?)]),
