@@ -11,3 +11,13 @@
 **Test.** `no_roster_is_activated_once_too_many_members_have_lost_their_new_shares`.
 
 **Cost.** One metric. A refusal takes 5 s, since nodes look at their key folders once a second. Newcomers are not asked, and the nodes cannot check any of this.
+
+## What is left
+
+One governor can call `activate` without `tess`, and so without that check. `one_governor_cannot_activate_a_release_that_no_member_has_staged` is expected to fail. These ways were weighed, and none was built:
+
+| Option | What it lacks |
+|---|---|
+| The activation carries recent words of readiness, which n - f members have signed | It looks right. But nodes must sign those on request, through gateways too, so it needs a new message of the client API. Newcomers, who are not running yet, could not give one |
+| Each maker says in its block whether it is ready | It changes the block's header, and an idle subnet would first need a block from n - f makers |
+| k governors sign the activation too | It adds a round of signatures to every change, and they could still be out of date |

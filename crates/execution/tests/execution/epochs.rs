@@ -51,6 +51,16 @@ fn an_order_cannot_change_the_seats_replace_over_f_reuse_a_key_or_go_back() {
     assert_invalid(net.activate(4, None), "not waiting");
 }
 
+/// What is left of bug 756. Only `tess` asks the members whether they are ready.
+#[test]
+#[should_panic(expected = "bug 756")]
+fn one_governor_cannot_activate_a_release_that_no_member_has_staged() {
+    let mut net = Net::with_nodes(1, 4);
+    assert_eq!(net.order_change(Some(Change::Version(PROTOCOL_VERSION + 1))), done());
+
+    assert!(matches!(net.activate(1, None), Verdict::Failed(_)), "bug 756");
+}
+
 #[test]
 fn a_roster_is_activated_only_by_its_own_result_under_all_signatures() {
     let mut net = Net::with_nodes(1, 4);
