@@ -73,4 +73,6 @@ A node signed H, and its replay gives another header. Of its peers, 2f deny H an
 
 Its disk and its messages are the same in both, so any rule fails in one. A rewound disk is a liar in good faith: it looks like a node that stopped before it signed.
 Demanding 2f + 1 denials would choose the other way. We keep this one, since the second run needs liars and a fault of determinism on more than f honest nodes, and the first only dead nodes and one flipped bit.
+We then built the other rule. It ends that case, and breaks nine of the 18 other stories of wrong states that we played: six in which a bare quorum mends one node, five nodes that miscompute alike,
+and both splits that an operator's restart ends. Each of those would need `headers.disowned`, which gives up the same safety by hand, and [bug 3661](bugs/bug-3661-a-wrong-state-in-a-bare-quorum.md) could not be fixed. So it is not in.
 `a_liar_frees_no_node_that_replays_wrongly` is expected to fail. There two nodes are bound and two deny, which looks just like a subnet that had split two to two.

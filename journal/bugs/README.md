@@ -799,6 +799,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4026 | [pages misjudged a buyer's own seat, and showed an old ticket](bug-4026-pages-misjudged-a-buyers-own-seat.md) |
 | 4087 | [an erased buyer's page showed the card, and an offline console blamed the network](bug-4087-an-erased-card-was-still-shown.md) |
 | 4074 | [the pages' smaller faults](bug-4074-the-pages-smaller-faults.md) |
+| 4361 | [a node that could open no file for a moment exited](bug-4361-a-node-out-of-files-exited.md) |
 | 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) (open) |
 | 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) (open) |
 | 4220 | [a bridge gave one tenant's verdict to another's request](bug-4220-another-tenants-verdict.md) |

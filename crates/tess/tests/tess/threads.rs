@@ -1,9 +1,10 @@
-//! Nodes that can start no more threads, as in a container that has reached `pids.max`.
+//! Nodes that can start no more threads, as in a container that has reached `pids.max`, or can open no more files.
 
 use std::fs;
 use std::process::Command;
 
 use futures_util::future::join_all;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tess_client::Client;
 use tess_protocol::manager::Width;
 use tess_protocol::{TenantId, encode};
@@ -78,4 +79,38 @@ async fn a_large_checkpoint_is_written_with_the_threads_that_a_node_has() {
         (net.cluster.metrics(node(0)).ok()?["tess_checkpoint_height"] >= last.0).then_some(())
     })
     .await;
+}
+
+/// Bug 4361. The calls are enough for a checkpoint, which begins new files.
+#[tokio::test]
+async fn a_node_that_can_open_no_file_for_a_while_waits_and_goes_on() {
+    let options = tess_cluster::Options {
+        nodes: 1,
+        admin: true,
+        memory_budget_mib: Some(16),
+        ..tess_cluster::Options::new(TESS)
+    };
+    let net = Net::of_any_size(options).await;
+    let cell = net.install(2, &wat::parse_str(crate::large_states::CELL).unwrap()).await;
+    let write = async |number: u32| {
+        let rows = encode(&[number * 1_000, 1_000, 900, 0, 0]);
+        net.pool.call(&user(number), cell, "write", &rows).await.unwrap().height
+    };
+    write(0).await;
+    let (pid, usual) = (Pid::from_raw(net.cluster.pid(node(0)).unwrap() as i32), getrlimit(Resource::Nofile));
+
+    prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), ..usual }).unwrap();
+    let shortage = eventually("a wait", async || {
+        assert!(net.cluster.unexpected_exits().is_empty());
+        let log = fs::read_to_string(net.cluster.folder().log(node(0))).unwrap();
+        log.contains("waiting to open a file").then(|| prlimit(pid, Resource::Nofile, usual).unwrap())
+    });
+    let (heights, _) = tokio::join!(join_all((1..30).map(write)), shortage);
+
+    eventually("a checkpoint", async || {
+        (net.cluster.metrics(node(0)).ok()?["tess_checkpoint_height"] >= heights.iter().min()?.0)
+            .then_some(())
+    })
+    .await;
+    assert!(net.cluster.unexpected_exits().is_empty());
 }
