@@ -233,6 +233,26 @@ async fn a_tenant_whose_timers_pay_across_subnets_each_second_is_exported_only_o
     assert_eq!(old.json("export all.export")["is_settled"], true);
 }
 
+/// Bug 807. The payments are far enough apart for an export to fall between two. Those that are left are made after the move.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_finds_a_moment_of_rest_among_timers_loses_and_repeats_no_payment() {
+    const PAYMENTS: u64 = 8;
+    let old = Site::with_counter(two_subnets()).await;
+    old.json("deploy probe.wasm --name payee --subnet 1");
+    let pay = [Op::Add(1), Op::Send(to_first_cell(1, &[Op::Add(1)]))];
+    run(&old, "counter", &Vec::from_iter((0..PAYMENTS).map(|n| timer_in(2_000 * n, &pay))));
+
+    eventually("a moment of rest", async || (old.run("export all.export").0 == 0).then_some(())).await;
+    let new = destination(two_subnets(), &leave(old)).await;
+    new.expect("import all.export", 0, "");
+
+    let sum = |cell| new.json(&format!("call {cell} add 0"))["value"].as_u64().unwrap();
+    let has_ended =
+        async || (sum("counter") >= PAYMENTS && new.run("export end.export").0 == 0).then_some(());
+    eventually("the last payment", has_ended).await;
+    assert_eq!(["counter", "payee"].map(sum), [PAYMENTS; 2]);
+}
+
 /// Bug 808. A tenant's statement does not count other tenants' calls, so only the cell's row shows them.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_export_is_refused_unless_it_has_all_the_calls_that_were_in_an_inbox() {
