@@ -819,3 +819,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4248 | [refreshes that failed filled the backup's disk](bug-4248-failed-refreshes-filled-the-disk.md) |
 | 4380 | [an export that lacked a subnet did not say so](bug-4380-an-export-hid-what-it-left-out.md) |
 | 4381 | [`tess up` failed straight after it had been killed](bug-4381-up-after-a-kill.md) |
+| 4260 | [after `realign` had brought a tenant's owners, a lost order passed for carried out](bug-4260-learnt-owners-skipped-their-orders.md) |

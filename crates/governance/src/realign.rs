@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::future::try_join_all;
 use tess_client::{Client, Error, Manager, Receipt};
 use tess_protocol::catalog::{CellName, Member};
+use tess_protocol::directory::Ownership;
 use tess_protocol::{Height, SubnetId, TenantId};
 use tess_session::Session;
 
@@ -141,6 +142,12 @@ impl Realignment<'_> {
                 learnt => learnt?,
             };
             self.session.remark(format!("Tenant {tenant} now has the owners that it has on subnet {peer}."));
+            let learnt = self.session.pool.manager(self.operator, self.subnet, tenant).ownership().await?;
+            if let Some(Ownership { orders, last_failure: Some(_), .. }) = learnt {
+                self.session.remark(format!(
+                    "Its lost orders, up to number {orders}, cannot be submitted again. Its owners must propose their tasks anew."
+                ));
+            }
             break;
         }
         Ok(())

@@ -23,6 +23,10 @@ pub const AWAITS_REALIGN: &str = "this subnet may have been restored from a back
 pub const FORGOTTEN_RUNS: &str = "the peer no longer knows whether it has taken some of this subnet's messages. \
                                   Give `tess realign` the backup's height, which `tess verify` shows, with --backup-height";
 
+/// The certified words for the orders that [`LEARN_OWNERS`] has passed over, if any of them was no handover.
+pub const ORDERS_SKIPPED: &str = "a restore has lost the orders up to this one, and only their handovers have been repeated. \
+                                  Propose their tasks again";
+
 /// Something of a tenant's that can be closed by itself.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Part {

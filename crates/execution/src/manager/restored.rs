@@ -21,7 +21,7 @@ use tess_protocol::manager::{
     ANSWER_REALIGN, BARRIER, END_RESTORE, LEARN_FAMILY, PEER_HEIGHT, REALIGN, SUSPEND, Tenant, no_such_tenant,
 };
 use tess_protocol::restore::{
-    Consulted, Difference, FormerOwners, LEARN_MEMBER, LEARN_OWNERS, Part, SET_CLOSED,
+    Consulted, Difference, FormerOwners, LEARN_MEMBER, LEARN_OWNERS, ORDERS_SKIPPED, Part, SET_CLOSED,
 };
 use tess_protocol::{Failure, Proof, SignedCall, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::{Rows, row_bytes};
@@ -154,7 +154,11 @@ impl Runner<'_> {
             invalid(format!("that is no proof that the owners of tenant {tenant} have handed it over"))
         })?;
         self.hand_over(tenant, &ours, &theirs.signers, delegate);
-        self.set_ownership(tenant, &Ownership { last_failure: None, ..theirs });
+        // The chain goes on from the peer's last order, so no order before that can be given here again.
+        let has_skipped_tasks = theirs.orders.saturating_sub(ours.orders)
+            > u64::from(theirs.handovers.saturating_sub(ours.handovers));
+        let last_failure = has_skipped_tasks.then(|| ORDERS_SKIPPED.into());
+        self.set_ownership(tenant, &Ownership { last_failure, ..theirs });
         Ok(Answer::Replied(Vec::new()))
     }
 

@@ -97,7 +97,8 @@ async fn a_retired_key_manages_nothing_and_the_present_owner_gets_the_tenant_bac
     site.back_up("safe");
     let heir = site.party("heir", "whoami", "key");
     site.enact(&format!("owners {heir}"), &[".tess", "heir"]);
-    site.expect("passes require --dir heir", 0, "");
+    site.draft("passes require --dir heir", &["heir"]);
+    site.expect("govern submit order.json --dir heir", 0, "");
     site.go_back();
     fs::remove_dir_all(site.path("heir/client")).unwrap();
 
@@ -105,6 +106,8 @@ async fn a_retired_key_manages_nothing_and_the_present_owner_gets_the_tenant_bac
     let said = site.expect("realign 0", 3, "Tenant 1 has another pass policy on subnet 1");
 
     assert!(said.contains("Tenant 1 now has the owners that it has on subnet 1"), "{said}");
+    // Bug 4260.
+    site.expect("govern submit order.json --dir heir", 3, "Propose their tasks again");
     site.expect("delete 0.1.1 --confirm 0.1.1", 1, "is not the owner");
     site.expect("realign 0 --accept 1", 0, "");
     site.expect("passes require --dir heir", 0, "");
