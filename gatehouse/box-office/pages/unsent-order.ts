@@ -63,7 +63,7 @@ export class UnsentOrder {
         throw new Unknown(
           "Another tab has sent or replaced this order. Look at your tickets before you try again.",
         );
-      await this.buyer.place(purchase, onStored);
+      await this.buyer.submit(purchase, onStored);
       return true;
     } catch (error) {
       if (error instanceof NoAnswer || error instanceof Unanswered) return false;

@@ -72,7 +72,7 @@ export class Buyer {
   }
 
   async order(number: number, section_id: number, price: number, seats: (number | null)[]): Promise<null> {
-    return this.place(this.purchase(number, section_id, price, seats));
+    return this.submit(this.purchase(number, section_id, price, seats));
   }
 
   /** Each is a payment of its own. */
@@ -84,7 +84,7 @@ export class Buyer {
     return { number, section_id, price, seats, salt: { time_s, random } };
   }
 
-  async place({ seats, ...purchase }: Purchase, onStored?: () => void): Promise<null> {
+  async submit({ seats, ...purchase }: Purchase, onStored?: () => void): Promise<null> {
     if (this.heldSince === undefined) await this.#readHeldSince();
     const tickets = seats.map((seat, ticket): [number | null, Uint8Array] => [
       seat,
