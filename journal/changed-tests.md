@@ -1550,3 +1550,16 @@ These await a second reader.
 | `a_refresh_that_cannot_write_its_proof_leaves_an_older_backup_whole` | It restores the backup that lacks its proof, where it verified it | `tess verify` must now fail there ([bug 4089](bugs/bug-4089-verify-passed-a-backup-without-its-proof.md)), and a restore reads every byte too |
 | `bug_793_all_tries_a_handler_that_uses_a_large_map`, which was expected to fail | It expects a refusal with exit 1, in place of the handler's own failure | No cell may change in either. The handler still cannot be tried |
 | `a_local_network_listens_where_it_is_told_and_is_resumed_only_there` | It starts straight after a kill again | That had been taken out for [bug 4381](bugs/bug-4381-up-after-a-kill.md) |
+
+## Tests that the gate changed
+
+A restored subnet now takes no managing call before `tess realign`.
+
+| Test | Change |
+|---|---|
+| Those of `tess` and of older data that deploy, pause, admit or activate after a restore | They run `tess realign` first, as the manual says |
+| `members_on_an_added_subnet_keep_their_names…` | Its first `realign`, which failed for want of an order, is gone, since the command now fetches that order. It shows a refused deletion in its place |
+| `a_subnet_that_is_restored_from_before_a_family_came…` | `realign` exits with 3 and not 0, and runs again before the member comes back |
+| `no_name_has_two_cells_whichever_subnets…` | It sets no family on a subnet that has yet to be realigned |
+
+Two tests that had been made easier are strict again. A third of the simulator's seeds now have a client that must ask for the time, and an export that falls between two timers' payments has its sums checked after a move.

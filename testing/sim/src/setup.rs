@@ -21,6 +21,8 @@ pub struct Setup {
     pub real_signatures: bool,
     /// Whether the nodes say that they are short of CPU, by an amount that changes every few seconds.
     pub is_crowded: bool,
+    /// Whether the client starts without a trusted time, and so must have each subnet prove its own before it reads.
+    pub asks_for_time: bool,
     /// How long each sync of a log takes. A job that comes meanwhile waits for the next, where it would join a slowed worker's.
     pub sync_time: Duration,
     /// A rule that every node breaks.
@@ -53,6 +55,7 @@ impl Default for Setup {
             test_limits: TestLimits::default(),
             real_signatures: true,
             is_crowded: false,
+            asks_for_time: false,
             sync_time: Duration::ZERO,
             failpoint: None,
             link_model: LinkModel::default(),
@@ -89,6 +92,7 @@ impl Setup {
             real_signatures: rng.u8(0..32) == 0,
             // The first term foresees the next draw, so it holds only where the pace is not the shipped one.
             is_crowded: rng.clone().u8(0..4) == 0 || seed.is_multiple_of(4),
+            asks_for_time: seed.is_multiple_of(3),
             ..Self::default()
         };
         if rng.u8(0..3) > 0 {

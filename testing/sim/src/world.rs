@@ -81,7 +81,9 @@ impl Sim {
         let dispatcher = |subnet| {
             let mut dispatcher = Dispatcher::new(verifier.clone(), subnet)?.with_salts_from(setup.seed);
             // Reads must reach replicas that make no blocks, so that the observer can judge their answers.
-            dispatcher.submit(EPOCH, Job::TrustTime(Time(0)), Time::NEVER);
+            if !setup.asks_for_time {
+                dispatcher.submit(EPOCH, Job::TrustTime(Time(0)), Time::NEVER);
+            }
             Some(dispatcher)
         };
 
