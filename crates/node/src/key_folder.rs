@@ -359,6 +359,15 @@ impl KeyStore for KeyFolder {
         Self::keep_subnet(self, id, membership).map_err(to_io)
     }
 
+    fn replace_subnet(&self, id: SubnetId, membership: &Membership) -> io::Result<()> {
+        // The change goes first, since a start refuses one that the subnet's key has not signed.
+        match fs::remove_file(self.folder.join(format!("{CHANGE_PREFIX}{id}"))) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => File::open(&self.folder)?.sync_all()?,
+        }
+        self.write_subnet(id, membership).map_err(to_io)
+    }
+
     fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>> {
         self.identity_in(subnet).map_err(to_io)
     }

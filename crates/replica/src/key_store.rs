@@ -18,6 +18,9 @@ pub trait KeyStore: Send + Sync {
     /// Later starts are to have this added subnet in their [`crate::Config::network`].
     fn keep_subnet(&self, id: SubnetId, membership: &Membership) -> io::Result<()>;
 
+    /// The same, in place of another subnet of that number, whose last change is forgotten.
+    fn replace_subnet(&self, id: SubnetId, membership: &Membership) -> io::Result<()>;
+
     /// This node's secrets for that epoch of its subnet, if it is a member and has them.
     fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>>;
 
@@ -35,6 +38,7 @@ pub(crate) enum KeyTask {
     FindShares(Box<Subnet>),
     EraseBefore(Box<Subnet>),
     KeepSubnet(SubnetId, Box<Membership>),
+    ReplaceSubnet(SubnetId, Box<Membership>),
 }
 
 /// Rule `epoch.entered`. Shows that no later start can be in an earlier epoch.
@@ -65,6 +69,12 @@ impl KeyTask {
                 let error = store.keep_subnet(subnet, &membership).err()?;
                 tracing::error!(%subnet, "{error}; a restart will forget that subnet's epoch, until a peer shows it");
                 None
+            }
+            Self::ReplaceSubnet(subnet, membership) => {
+                let replaced = store.replace_subnet(subnet, &membership).inspect_err(|error| {
+                    tracing::error!(%subnet, "{error}; this node cannot hear that subnet. Repair the key folder, and restart it")
+                });
+                replaced.is_ok().then_some(JobResult::SubnetReplaced)
             }
             Self::EraseBefore(subnet) => {
                 let error = store.erase_shares_before(&subnet).err()?;

@@ -66,6 +66,10 @@ impl KeyStore for MemoryKeyStore {
         Ok(())
     }
 
+    fn replace_subnet(&self, id: SubnetId, _: &Membership) -> io::Result<()> {
+        panic!("agreement: a state has other keys for subnet {id} than the simulator has dealt")
+    }
+
     fn identity(&self, subnet: &Subnet) -> io::Result<Option<Identity>> {
         let identity = self.contents().identities.iter().find(|identity| identity.is_of(subnet)).cloned();
         Ok(identity.map(|identity| Identity { epoch: subnet.epoch, ..identity }))

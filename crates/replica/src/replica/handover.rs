@@ -20,7 +20,7 @@
 //! epochs it can prove. It asks whoever names a later epoch to prove it. After its first epoch, it names its
 //! own to a node of every other subnet every 5 s, since that subnet may know none of the members' addresses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +70,8 @@ pub(super) struct Handover {
     pub(super) keeps_old_shares: bool,
     /// When the other subnets were last told this one's epoch.
     reminded_at: Option<Time>,
+    /// The subnets that the key store has been told to replace.
+    replaced_subnets: BTreeSet<SubnetId>,
 }
 
 impl Handover {
@@ -92,6 +94,7 @@ impl Handover {
             erased_before: Epoch::FIRST,
             keeps_old_shares: false,
             reminded_at: None,
+            replaced_subnets: BTreeSet::new(),
         }
     }
 
@@ -184,8 +187,14 @@ impl Replica {
 
     /// To be called with each state that the replica comes to.
     pub(super) fn follow_directory(&mut self, summary: &Summary) {
-        for membership in summary.epoch_rows.added.iter().skip(self.directory.network().added) {
-            self.add_subnet(membership);
+        let first = self.directory.network().founding_subnets() as u16;
+        for (subnet, membership) in (first..).map(SubnetId).zip(&summary.epoch_rows.added) {
+            match self.directory.network().subnet(subnet) {
+                None => self.add_subnet(membership),
+                Some(known)
+                    if known.certifying.key == membership.certifying.key || subnet == self.me.subnet => {}
+                Some(_) => self.replace_subnet(subnet, membership),
+            }
         }
         if let Some(next) = &summary.epoch_rows.next {
             Arc::make_mut(&mut self.directory).note(next);
@@ -269,6 +278,15 @@ impl Replica {
         self.out.show_directory(&self.directory);
         self.show_own_epoch(subnet);
         self.work_on_keys(KeyTask::KeepSubnet(subnet, Box::new(membership.clone())));
+    }
+
+    /// Rule `subnet.added`. The key folder outlasts a restore, so it may have a subnet whose number the governors have since given to
+    /// another. The state decides. All that the replica knows of the former must go, so it then starts again.
+    fn replace_subnet(&mut self, subnet: SubnetId, membership: &Membership) {
+        if self.handover.replaced_subnets.insert(subnet) {
+            tracing::warn!(%subnet, "another subnet has been added under the number of a lost one; starting again with its keys");
+            self.work_on_keys(KeyTask::ReplaceSubnet(subnet, Box::new(membership.clone())));
+        }
     }
 
     /// From now on, only the new epoch's keys are believed. Returns whether they are news.

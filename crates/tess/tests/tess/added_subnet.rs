@@ -3,13 +3,14 @@
 use std::fs;
 
 use probe::Op;
+use serde_json::json;
 use tess_client::Client;
-use tess_cluster::{Gateway, Options};
+use tess_cluster::{Fault, Gateway, Options};
 use tess_crypto::Hash;
 use tess_protocol::manager::{CREATE, Create, DEPLOY};
 use tess_protocol::{CellId, SubnetId, TenantId, Verdict, encode};
 
-use crate::net::{TESS, TIMEOUT, eventually};
+use crate::net::{TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
 #[tokio::test]
@@ -88,4 +89,48 @@ async fn a_new_subnet_is_given_the_governors_and_then_exchanges_calls() {
     site.json(&format!("backup other --dir keeper --from {admin}"));
     site.json("verify copy --dir keeper");
     assert!(!site.run("manifests --image tess --nodes 1.0 --dir new").1.contains("there is no node"));
+}
+
+/// Holds the ceremony for a subnet 1 of one node, starts that, and adds it.
+fn add_subnet(site: &Site, name: &str) -> Leashed {
+    let [peer, api] = [(); 2].map(|()| site.free_address());
+    let keygen = format!("keygen --dir {name} --name {name} --subnet 1 --peer {peer} --api {api}");
+    fs::write(site.path("roster.toml"), site.command(&keygen).output().unwrap().stdout).unwrap();
+    fs::copy(site.path(".tess/network.json"), site.path(name).join("network.json")).unwrap();
+    site.json(&format!("ceremony roster.toml --add-subnet --dir {name}"));
+    let settings = "network = 'network.json'\nidentity = 'identity.json'\ndata = 'data'";
+    fs::write(site.path(name).join("node.toml"), settings).unwrap();
+    let node = Leashed::spawn(&mut site.command(&format!("node --config {name}/node.toml")));
+    _ = fs::remove_file(site.path("order.json"));
+    site.expect(&format!("govern propose subnet {name}/subnet.json"), 0, "");
+    site.expect("govern sign order.json", 0, "");
+    site.expect("govern submit order.json", 0, "Subnet 0 has taken order 1");
+    node
+}
+
+/// Bug 4241. The first subnet 1 is lost together with subnet 0, whose backup is older.
+#[tokio::test]
+async fn a_subnet_that_takes_the_number_of_a_lost_one_is_heard() {
+    let site = Site::with_counter(options()).await;
+    site.back_up("safe");
+    let (lost, all) = (add_subnet(&site, "lost"), [0, 1, 2, 3]);
+    let data = |index| site.cluster.folder().data(node(index));
+    let is_kept = |index| data(index).with_file_name("keys").join("subnet-1.json").exists();
+    eventually("the keys", async || all.into_iter().all(is_kept).then_some(())).await;
+    drop(lost);
+    site.restore(&all, "safe");
+    all.into_iter().for_each(|index| fs::write(data(index).join("do-not-wait-for-subnet-1"), "").unwrap());
+    site.suffer(&all, Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    fs::remove_dir_all(site.path(".tess/client")).unwrap();
+    site.expect("realign 0", 0, "");
+
+    let _new = add_subnet(&site, "new");
+
+    site.json("admit 1 --subnet 1");
+    site.json("deploy probe.wasm --name far --subnet 1");
+    let far = json!({ "subnet": 1, "tenant": 1, "number": 1 });
+    let message = json!({ "to": far, "method": "add", "args": "0500000000000000", "tag": 1, "then": "" });
+    site.json(&format!("call 0.1.1 run {}", json!([{ "Forward": message }])));
+    assert_eq!(site.json("read far count")["value"], 5);
 }
