@@ -76,3 +76,20 @@ Only *present* lets a state replace another, and that needs the block's own inca
 
 **What remains.** *Present* rests on the newest block's maker. If every lost block is by a liar, or by a node that was cut off at once and ran on through the restore, only the time gap tells. We considered demanding over f makers always.
 But no incarnation goes on past a restart of all nodes, so each node that then stayed down would set its disk aside. [SECURITY.md](../../SECURITY.md#limits) states it.
+
+## The fourth fix
+
+The state now knows when it has been restored, since over f makers then name a new first height ([bug 4046](bug-4046-wipes-in-turn-raised-a-suspicion.md)). It keeps those heights as a third list, of *forks*. So over f makers can be demanded just where one is not enough: above a fork. A restart of all nodes records nothing, and costs nothing.
+
+A liar among those makers can only widen a fork, which turns *present* into *unknown*. A full list merges its two oldest, for the same effect, so nothing is forgotten and no date decides.
+
+| Option | Why not |
+|---|---|
+| Record the hash of the first block after the restore | A liar can make that block, and the same one on the lost chain |
+| Record the height at which the suspicion began | With the clocks set back, a liar's blocks can put that above all the lost ones |
+
+**Test.** `lost_blocks_pass_for_no_ancestors_though_their_maker_ran_on_through_the_restore`, on the executor. No test takes a whole node through a full list of incarnations yet.
+
+**Cost.** 16 bytes of state for each restore. A node that stops within the first f makers' blocks after a restore, and later needs a snapshot, sets its files aside. A backup of those blocks needs a new folder.
+
+**What remains.** A restore that left no record: unmarked copies of data folders, one by an older release, and the few blocks before over f restored makers have had a turn.

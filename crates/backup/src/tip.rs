@@ -103,8 +103,8 @@ impl Tip {
         ensure!(
             held == fetched || presence == Presence::Present,
             NoSuccessor(format!(
-                "nothing shows that the source's chain has the folder's block at height {}, which is of protocol version 13 or older, or \
-                 of very many restarts ago. The folder keeps its state, and can still be restored; use an empty one",
+                "nothing shows that the source's chain has the folder's block at height {}, which is of protocol version 13 or older, \
+                 of very many restarts ago, or just above a restore. The folder keeps its state, and can still be restored; use an empty one",
                 held.height
             ))
         );

@@ -33,7 +33,7 @@ impl Incarnation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Presence {
     Absent,
-    /// The block names no incarnation, or the state has forgotten that part of its maker's list.
+    /// The block names no incarnation, the state has forgotten that part of its maker's list, or too few makers speak for it.
     Unknown,
     Present,
 }
@@ -62,11 +62,38 @@ impl LastIncarnations {
     }
 }
 
+/// Where a chain went on from a backup. Its first block after the restore is at one of these heights, or between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fork {
+    pub lowest: Height,
+    pub highest: Height,
+}
+
+impl Fork {
+    const COUNT_MAX: usize = 64;
+
+    pub fn union(self, other: Self) -> Self {
+        Self { lowest: self.lowest.min(other.lowest), highest: self.highest.max(other.highest) }
+    }
+
+    /// If the list is full, its two oldest become one, so that no fork is forgotten.
+    pub fn add_to(self, forks: &mut Vec<Self>) {
+        if !forks.contains(&self) {
+            forks.push(self);
+        }
+        if forks.len() > Self::COUNT_MAX {
+            let oldest = forks.remove(0);
+            forks[0] = forks[0].union(oldest);
+        }
+    }
+}
+
 /// The rows of [`keys::ancestry`] in one state.
 pub struct Ancestry {
     pub gaps: TimeGaps,
     /// Each maker's, oldest first.
     incarnations: BTreeMap<NodeIndex, Vec<Incarnation>>,
+    forks: Vec<Fork>,
 }
 
 impl Ancestry {
@@ -82,7 +109,8 @@ impl Ancestry {
             all.push(decode(&latest)?);
             incarnations.insert(maker, all);
         }
-        Ok(Self { gaps, incarnations })
+        let forks = row(&keys::forks())?.as_deref().map(decode).transpose()?.unwrap_or_default();
+        Ok(Self { gaps, incarnations, forks })
     }
 
     /// Each maker's latest block in the chain.
@@ -113,6 +141,9 @@ impl Ancestry {
     ///
     /// The newest speaks for all. A liar can make the state forget its own, so it is also enough that the incarnations of over
     /// `faults` makers went on past it: one of those would have seen the fork from both sides.
+    ///
+    /// But a liar, or a node that ran on through a restore, has one incarnation on both sides. So blocks above a restore count only
+    /// if over `faults` makers have made some.
     pub fn presence_of_chain(&self, latest: &[(NodeIndex, Incarnation)], faults: usize) -> Presence {
         let Some(&(maker, newest)) = latest.iter().max_by_key(|(_, made)| made.height) else {
             return Presence::Unknown;
@@ -120,10 +151,18 @@ impl Ancestry {
         let went_on = |(maker, made): &&(NodeIndex, Incarnation)| {
             self.presence(*maker, Incarnation { height: newest.height, ..*made }) == Presence::Present
         };
+        let is_in_doubt = |fork: &Fork| {
+            let is_past = |(maker, made): &&(NodeIndex, Incarnation)| {
+                made.height >= fork.highest && self.presence(*maker, *made) == Presence::Present
+            };
+            newest.height >= fork.lowest && latest.iter().filter(is_past).count() <= faults
+        };
         if latest.iter().any(|(maker, made)| self.presence(*maker, *made) == Presence::Absent) {
             Presence::Absent
         } else if latest.iter().filter(went_on).count() > faults {
             Presence::Present
+        } else if self.forks.iter().any(is_in_doubt) {
+            Presence::Unknown
         } else {
             self.presence(maker, newest)
         }

@@ -158,6 +158,11 @@ pub fn earlier_incarnations(maker: NodeIndex) -> Vec<u8> {
     vec![CHAIN, 2, 1, maker.0]
 }
 
+/// A list of the chain's [`crate::Fork`]s, oldest first.
+pub fn forks() -> Vec<u8> {
+    vec![CHAIN, 2, 2]
+}
+
 /// The rows of the chain's [`crate::Ancestry`].
 pub fn ancestry() -> KeyRange {
     KeyRange::new(time_gaps(), vec![CHAIN, 3])

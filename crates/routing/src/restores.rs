@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::{Block, Height, Incarnation, NodeSet, Time, keys};
+use tess_protocol::{Block, Fork, Height, Incarnation, NodeSet, Time, keys};
 use tess_state::State;
 
 use crate::layout::Rows;
@@ -33,6 +33,8 @@ struct Tally {
     since: Height,
     vouching: NodeSet,
     doubting: NodeSet,
+    /// It spans the first heights that those have named.
+    fork: Option<Fork>,
 }
 
 impl BlockContext {
@@ -53,7 +55,20 @@ impl BlockContext {
         if vouches {
             tally.vouching.insert(block.maker);
         } else if !tally.doubting.contains(block.maker) {
-            tally = Tally { doubting: tally.doubting.union(NodeSet::only(block.maker)), ..fresh };
+            let first = block.maker_since.min(block.height);
+            let named = Fork { lowest: first, highest: first };
+            let fork = tally.fork.map_or(named, |it| it.union(named));
+            tally = Tally {
+                doubting: tally.doubting.union(NodeSet::only(block.maker)),
+                fork: Some(fork),
+                ..fresh
+            };
+            // Rule `catch-up.same-chain`. One of those is honest, so there has been a restore.
+            if tally.doubting.len() == faults + 1 {
+                let mut forks = self.state.read(&keys::forks()).unwrap_or_default();
+                fork.add_to(&mut forks);
+                self.state.write(&keys::forks(), &forks);
+            }
         }
 
         if tally.vouching.len() > faults {

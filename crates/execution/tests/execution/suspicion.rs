@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tess_protocol::{Height, NodeIndex};
+use tess_protocol::{Ancestry, Height, Malformed, NodeIndex, Presence};
 
 use crate::net::Net;
+use crate::restores::{backup, restore};
 
 const DOUBT: Height = Height(u64::MAX);
 const VOUCH: Height = Height::GENESIS;
@@ -73,4 +74,35 @@ fn an_end_by_vouching_makes_no_restored_node_vouch() {
     let makers = [(0, restored), (2, VOUCH), (3, VOUCH), (0, restored)];
 
     assert_eq!(blocks(&mut net, makers), [true, true, false, true]);
+}
+
+fn ancestry(net: &mut Net) -> Ancestry {
+    let state = &mut net.subnets[0].state;
+    Ancestry::read::<Malformed>(|key| Ok(state.get(key).map(<[u8]>::to_vec))).unwrap()
+}
+
+/// Bug 235. Node 3 has made all the lost blocks, and keeps its incarnation through the restore. No date is looked at.
+#[test]
+fn lost_blocks_pass_for_no_ancestors_though_their_maker_ran_on_through_the_restore() {
+    let mut net = Net::with_nodes(1, 4);
+    let held = |net: &mut Net| Vec::from_iter(ancestry(net).latest());
+    blocks(&mut net, [0, 1, 2, 3].map(|it| (it, VOUCH)));
+    let (saved, shared, incarnation) = (backup(&mut net, 0), held(&mut net), net.subnets[0].incarnation);
+    blocks(&mut net, [(3, VOUCH); 2]);
+    let lost = held(&mut net);
+
+    restore(&mut net, 0, &saved);
+    let first = net.subnets[0].summary.block.height.next();
+    let restarted = std::mem::replace(&mut net.subnets[0].incarnation, incarnation);
+    blocks(&mut net, [(3, VOUCH); 3]);
+    net.subnets[0].incarnation = restarted;
+    blocks(&mut net, [(0, first)]);
+    let new = held(&mut net);
+    blocks(&mut net, [(1, first), (2, first)]);
+
+    let present = ancestry(&mut net);
+    assert_eq!(
+        [shared, lost, new].map(|it| present.presence_of_chain(&it, 1)),
+        [Presence::Present, Presence::Unknown, Presence::Present]
+    );
 }

@@ -4,7 +4,7 @@
 //! the other chain. If it cannot be told whether they do, the replica has its disk set aside, and starts again on an empty one.
 //!
 //! Each block names its maker's *incarnation*, a number that changes whenever that node starts. A subnet goes
-//! back only by starting its nodes, so no incarnation goes on past a fork on both sides. Each state has two
+//! back only by starting its nodes, so no incarnation goes on past a fork on both sides. Each state has three
 //! lists:
 //!
 //! - The last 1,025 incarnations of every maker, each with the height of its last block. A final block is of
@@ -12,13 +12,15 @@
 //! - Up to 256 *time gaps*: spans without a block that last 2 s, or that end with an incarnation's first
 //!   block. A block dated within one is of another chain too. This list serves for blocks of version 13 and
 //!   outcomes of version 15, which name no incarnation, and against a maker that lies.
+//! - Its *forks*: the heights at which over f makers have said that they were restored (`restore.suspected`).
 //!
-//! A source must prove both lists before a node takes or follows a state that its own final blocks do not
+//! A source must prove these lists before a node takes or follows a state that its own final blocks do not
 //! reach. Offers are also compared with the node's own blocks by height and date. It takes nothing from a
 //! peer that contradicts it, and stops if over f peers do so within a second, with genuine certificates.
 //!
 //! A node's blocks are *proven* to be of a state's chain if the list gives the newest to its incarnation, or
-//! if the incarnations of over f makers of earlier ones went on past it. If over f peers offer states that
+//! if the incarnations of over f makers of earlier ones went on past it. Above a fork, over f makers must have
+//! made some of them, since a liar can name one incarnation on both sides. If over f peers offer states that
 //! show neither this nor the opposite, the node sets its files aside, and starts on an empty disk. A node
 //! that has just been restored needs no proof, since it holds only a copy.
 
