@@ -821,3 +821,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4381 | [`tess up` failed straight after it had been killed](bug-4381-up-after-a-kill.md) |
 | 4260 | [after `realign` had brought a tenant's owners, a lost order passed for carried out](bug-4260-learnt-owners-skipped-their-orders.md) |
 | 4241 | [a subnet that was added after a restore was never heard](bug-4241-a-lost-subnets-keys-stayed.md) |
+| 4300 | [the proof of a lost epoch can mislead another subnet](bug-4300-a-lost-proof-misleads-another-subnet.md) (open) |

@@ -44,3 +44,17 @@ Each founder without a block now shows a number of its present run, and waits un
 **Cost.** One command at a founding. A script that waits for `/readyz` before its first command must run it first.
 
 **What remains.** If the governor's folder goes back with all the nodes, nothing anywhere has seen the chain. The governor's own command then begins another, and says so.
+
+## The fourth fix
+
+That argument holds for `tess begin`, which asks for just this. A script that only admits a tenant has asked for no new chain.
+
+| Option | Verdict |
+|---|---|
+| `tess admit` never gives the word | It ends the case. But every script that founds a network and then admits its first tenant would stop, which the manual has promised to work |
+| Go by the age of the governor's files | A folder that is filled from a store of secrets is always new |
+| **It gives the word only while over f founders' permits are under an hour old** | Chosen. Such scripts run within minutes of their ceremony. A permit lasts a week, so the time in which this can happen is 168 times shorter |
+
+**Tests.** `admitting_a_tenant_begins_no_chain_an_hour_after_the_ceremony`. `admitting_a_tenant_begins_no_chain_within_that_hour` is expected to fail.
+
+**Cost.** One metric. A network that is started over an hour after its ceremony needs `tess begin`, as its manual says.

@@ -46,3 +46,5 @@ the handover, before and after it has learned of it; members that were given up 
 
 **Limits.** A backup of a chain that the subnet had left by an earlier restore is refused if it is newer or higher than the handover, since neither heights nor dates can go back.
 If the lost orders are not at hand, the governors must use up their numbers before the next change of epoch.
+
+The first limit is open. Ending it needs a chain that can begin above all lost heights, and so a new base for the signer. `a_lost_chains_backup_restores_a_subnet_that_has_since_renewed_its_shares` is expected to fail.

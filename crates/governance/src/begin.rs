@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use tess_client::ConnectionPool;
 use tess_crypto::SecretKey;
-use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE};
+use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE, NEW_PERMIT};
 use tess_protocol::{Call, CellId, Height, Nonce, Proof, SubnetId, TenantId, encode};
 use tess_session::{Session, Settings, on_each};
 use tokio::time::{sleep, timeout};
@@ -49,14 +49,31 @@ pub async fn begin(
     on_each(subnets, begin).await
 }
 
-/// Gives the word, if it is needed, to each founding subnet that this folder has never seen run. It never ends, and is to run beside
-/// a command, which reports a subnet that does not serve.
+/// Gives the word, if it is needed, to each founding subnet that this folder has never seen run, and whose ceremony was within the
+/// hour. An older one may have had a chain, if this folder has gone back together with the nodes. It never ends, and is to run beside a
+/// command, which reports a subnet that does not serve.
 pub async fn offer_to_unseen<T>(session: &Session, settings: &Settings) -> T {
     if let Ok(key) = key_for(TenantId::OPERATOR, settings) {
         let unseen = founding_subnets(&session.pool).filter(|subnet| !has_seen(session, *subnet));
-        join_all(unseen.map(|subnet| give_word(session, &session.pool, subnet, &key))).await;
+        let offer = async |subnet| {
+            while !is_new(&session.pool, subnet).await {
+                if has_seen(session, subnet) {
+                    return Ok(());
+                }
+                sleep(PAUSE).await;
+            }
+            give_word(session, &session.pool, subnet, &key).await
+        };
+        join_all(unseen.map(offer)).await;
     }
     pending().await
+}
+
+/// Whether over f members say that their permits are new, so that no liar can have an old subnet begun.
+async fn is_new(pool: &ConnectionPool, subnet: SubnetId) -> bool {
+    let statuses = pool.with_timeout(STATUS_TIMEOUT).statuses(subnet).await;
+    let new = statuses.iter().filter(|it| it.metric(NEW_PERMIT) == Some(1)).count();
+    pool.network().subnet(subnet).is_some_and(|it| new > it.faults())
 }
 
 /// Signs the nonces of the subnet's waiting founders, until some member has a certified state. `pool` reaches those members.

@@ -11,6 +11,7 @@
 //! goes on. There are two exceptions. A node that is joining needs its shares for that epoch. And a node of a
 //! restored chain waits for the handover's date, since its clocks may have been set back.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -155,8 +156,8 @@ impl Replica {
             return true;
         }
         let epoch = change.config.epoch;
-        if !self.shown_epochs.has_shares.contains_key(&epoch) {
-            self.shown_epochs.has_shares.insert(epoch, None);
+        if let Entry::Vacant(unasked) = self.shown_epochs.has_shares.entry(epoch) {
+            unasked.insert(None);
             self.work_on_keys(KeyTask::FindShares(Box::new(change.config.subnet(self.directory.subnet()))));
         }
         self.shown_epochs.has_shares[&epoch] == Some(true)

@@ -372,3 +372,20 @@ async fn a_backup_of_another_chain_that_is_past_the_handover_is_refused() {
 
     assert!(!data.exists());
 }
+
+/// Bug 736. The newer backup turns up after the subnet was restored from an older one, and has renewed its shares.
+#[tokio::test]
+#[should_panic(expected = "the backup is of another chain")]
+async fn a_lost_chains_backup_restores_a_subnet_that_has_since_renewed_its_shares() {
+    let site = backed_up(options()).await;
+    let height = site.json("call counter add 1")["height"].as_u64().unwrap();
+    while site.json("call counter add 1")["height"].as_u64().unwrap() < height + 200 {}
+    site.back_up("newer");
+    site.restore(&ALL, "safe");
+    start(&site, &ALL);
+    site.expect("realign 0", 0, "");
+    enter_epoch(&site, 1).await;
+    await_erasure(&site, &ALL).await;
+
+    site.restore(&ALL, "newer");
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tess_client::ConnectionPool;
@@ -229,6 +229,38 @@ async fn founders_begin_only_on_a_governors_word_for_their_present_run() {
 
     desk.expect("begin --again", 0, "Subnet 0 has a chain");
     rewound.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+}
+
+/// Bug 734. The governor's folder has never seen the subnet, as if it had gone back together with the node. The ceremony was so long ago.
+fn admitting_begins_a_chain(hours_ago: u64) -> bool {
+    let desk = dealt();
+    fs::remove_file(desk.path(".tess/not-begun")).unwrap();
+    let mut permit: Value = serde_json::from_slice(&fs::read(desk.path(PERMIT)).unwrap()).unwrap();
+    permit["expires_at"] = (permit["expires_at"].as_u64().unwrap() - hours_ago * 3600).into();
+    fs::write(desk.path(PERMIT), permit.to_string()).unwrap();
+    let cluster = Cluster::open(desk.path(".tess"), options()).unwrap();
+    let waits = || cluster.status(node(0)).is_ok_and(|it| it.metric(FOUNDING_NONCE).is_some());
+    let began = Instant::now();
+    while !waits() {
+        assert!(began.elapsed() < TIMEOUT, "the node does not start");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+
+    let (key, wait) = (desk.json("whoami")["key"].clone(), if hours_ago == 0 { 60 } else { 4 });
+    desk.run(&format!("admit 1 --name test --owner {} --timeout {wait}", key.as_str().unwrap()));
+
+    cluster.status(node(0)).unwrap().metric(FOUNDING_NONCE).is_none()
+}
+
+#[test]
+fn admitting_a_tenant_begins_no_chain_an_hour_after_the_ceremony() {
+    assert!(!admitting_begins_a_chain(1));
+}
+
+#[test]
+#[should_panic(expected = "a second chain has begun")]
+fn admitting_a_tenant_begins_no_chain_within_that_hour() {
+    assert!(!admitting_begins_a_chain(0), "a second chain has begun");
 }
 
 fn without_data_and_with_its_permit_back() -> Desk {

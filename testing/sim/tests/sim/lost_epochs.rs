@@ -7,7 +7,7 @@ use std::time::Duration;
 use tess_disk::{Disk, MemoryDisk};
 use tess_protocol::epoch::EpochChange;
 use tess_protocol::{CellId, Epoch, SubnetId};
-use tess_sim::{Setup, Sim};
+use tess_sim::{SafeCopies, Setup, Sim};
 
 use crate::stories::{SECOND, add, add_at, comes_back};
 
@@ -29,6 +29,7 @@ struct Disaster {
     cell: CellId,
     backup: MemoryDisk,
     proof: EpochChange,
+    copies: SafeCopies,
 }
 
 /// Subnet 0 is down, with its old safe copies. Its lost chain ran for so long between the backup and the handover, with its clocks so far ahead.
@@ -54,7 +55,7 @@ fn disaster(seed: u64, subnets: u16, lost: Lost, before_handover: Duration, ahea
     sim.allow_second_final_block();
     sim.forget_history(SubnetId(0), tess_protocol::Height(height).next());
     sim.run_for(5 * SECOND);
-    Disaster { sim, cell, backup, proof }
+    Disaster { sim, cell, backup, proof, copies }
 }
 
 fn all_serve(sim: &mut Sim) {
@@ -78,7 +79,7 @@ fn a_lost_chains_proof_stops_no_node_through_restarts_wipes_and_restores() {
     let stories = [(0, 0), (300, 0), (300, 3600)].into_iter().flat_map(|it| KINDS.map(|lost| (lost, it)));
     for (seed, (lost, (before_handover, ahead))) in (0..).zip(stories) {
         println!("{lost:?}, {before_handover} s, {ahead} s");
-        let Disaster { mut sim, cell, backup, proof } =
+        let Disaster { mut sim, cell, backup, proof, .. } =
             disaster(seed, 1, lost, before_handover * SECOND, ahead * SECOND);
         sim.restore(ALL, &backup);
         all_serve(&mut sim);
@@ -107,7 +108,7 @@ fn whenever_the_proof_comes_all_nodes_enter_its_epoch_or_none_does() {
         let mut entered = Vec::new();
         for (seed, after_ms) in (0..).zip([0, 30, 60, 100, 200, 500]) {
             println!("{lost:?}, {after_ms} ms");
-            let Disaster { mut sim, cell, backup, proof } =
+            let Disaster { mut sim, cell, backup, proof, .. } =
                 disaster(seed, 1, lost, Duration::ZERO, Duration::ZERO);
             sim.restore(0..3, &backup);
             if after_ms == 0 {
@@ -157,7 +158,7 @@ fn a_restored_subnet_learns_its_epoch_from_another_before_it_saves_a_call() {
 
 #[test]
 fn without_that_epochs_shares_it_waits_until_it_is_told_not_to_and_then_keeps_its_calls() {
-    let Disaster { mut sim, cell, backup, proof } =
+    let Disaster { mut sim, cell, backup, proof, .. } =
         disaster(0, 2, Lost::ResharingAndShares, Duration::ZERO, Duration::ZERO);
     sim.restore(ALL, &backup);
     assert_waiting(&mut sim);
@@ -170,4 +171,27 @@ fn without_that_epochs_shares_it_waits_until_it_is_told_not_to_and_then_keeps_it
     assert_eq!(add(&mut sim, cell, 100), 105);
     show_for(&mut sim, &proof, 10);
     assert_eq!((add(&mut sim, cell, 1), epochs(&sim)), (106, vec![Epoch::FIRST; 4]));
+}
+
+/// Bug 4300. Subnet 1 has gone back to old safe copies too, so nobody knew of the epoch at the restore.
+#[test]
+#[should_panic(expected = "subnet 1 no longer hears subnet 0")]
+fn a_lost_chains_proof_misleads_no_other_subnet() {
+    let Disaster { mut sim, cell, backup, proof, copies } =
+        disaster(0, 2, Lost::Upgrade, Duration::ZERO, Duration::ZERO);
+    sim.kill(4..8);
+    sim.put_back(4..8, &copies);
+    sim.start(4..8);
+    let far = sim.install_probe(1, 1);
+    sim.restore(ALL, &backup);
+    all_serve(&mut sim);
+    assert_eq!(sim.call::<u64>(cell, "run", &add_at(far)), 1);
+
+    sim.show_as_stranger([4], &proof);
+    sim.run_for(SECOND);
+
+    let client = sim.new_client();
+    sim.begin_call(&client, cell, "run", &add_at(far));
+    sim.run_for(30 * SECOND);
+    assert_eq!(sim.read(far, b"count"), Some(2u64), "subnet 1 no longer hears subnet 0");
 }
