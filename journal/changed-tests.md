@@ -1563,3 +1563,12 @@ A restored subnet now takes no managing call before `tess realign`.
 | `no_name_has_two_cells_whichever_subnets…` | It sets no family on a subnet that has yet to be realigned |
 
 Two tests that had been made easier are strict again. A third of the simulator's seeds now have a client that must ask for the time, and an export that falls between two timers' payments has its sums checked after a move.
+
+## The storefront's unsigned orders
+
+Nobody else has read these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| "a purchase that the page was closed on before it could be signed leaves a receipt" | Its browser has no Web Locks, and its name says so | With them the purchase is now placed ([bug 4018](bugs/bug-4018-an-order-was-dropped-in-an-outage.md)), which `outage.test.ts` shows |
+| "a buyer is not told that their own seat is someone else's…" | It waits for the account before it opens the second tab | It timed out once under load, as that tab showed no seat. By reading, the tab has no invitation, and is refused if it enrols first |

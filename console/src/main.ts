@@ -12,6 +12,7 @@ const BACKGROUND_REQUESTS_PER_S = 100;
 const ADDED_SUBNETS_MS = 10_000;
 
 const network: NetworkFile = await (await fetch("network.json")).json();
+document.getElementById("loading")?.remove();
 const client = new Client(network);
 const subnets = network.subnets.map(({ members }, index) => new Subnet(index, members));
 const gateways = (network.gateways ?? []).map((address) => new Gateway(address));

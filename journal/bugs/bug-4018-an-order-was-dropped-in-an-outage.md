@@ -8,8 +8,8 @@
 
 **Rejected.** Keeping the pass and signing at once: the nonce must still be read, and a first visit has no pass to keep.
 
-**Tests.** The first three of `outages.test.ts`.
+**Tests.** The first of `outages.test.ts`, and `paused-nodes.test.ts`, which pauses the nodes at each step of a visit.
 
 **Cost.** One write and one removal in `localStorage` for each order.
 
-**The storefront** had such notes, but only said that the order might have been dropped, since its page might still be open. A page now holds a Web Lock for each note, and the next page places the order once it gets that lock. Without Web Locks it says what it did before. The test is "a purchase that could not be signed outlasts a reload, and happens once".
+**The storefront** had such notes, but only said that the order might have been dropped, since its page might still be open. A page now holds a Web Lock for each note, and the next page places the order once it gets that lock. Without Web Locks it says what it did before. The test is "a purchase that could not be signed outlasts a reload, and happens once". An order whose note cannot be stored is refused, so a browser whose storage is full cannot buy. See also bugs [4420](bug-4420-a-return-was-dropped-in-an-outage.md) and [4421](bug-4421-a-left-top-up-could-run-twice.md).

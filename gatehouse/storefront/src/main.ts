@@ -9,11 +9,19 @@ import { restoreForm } from "./recovery-panel.ts";
 import { Recovery } from "./recovery.ts";
 import { ask } from "./server.ts";
 import { Shop } from "./shop.ts";
+import { takeOverPage } from "./take-over.ts";
+import { UnsignedOrders } from "./unsigned-orders.ts";
 import { Venue, type ShopFile } from "./venue.ts";
 
 const CLOCK_TICK_MS = 500;
+/** An account that takes longer to open has met an outage. */
+const OPENING_MS_MAX = 8000;
 
-let view = (): TemplateResult => html`<p class="opening">Opening your account…</p>`;
+let isOpeningSlowly = false;
+let view = (): TemplateResult =>
+  html`<p class="opening" role="status">
+    ${isOpeningSlowly ? "The shop does not answer, or cannot reach your wallet. This page is still trying." : "Opening your account…"}
+  </p>`;
 /** A shop that has no room for a new buyer must still take the code or the passkey of an old one. */
 let viewAfterFailure = (): TemplateResult => html``;
 const draw = (): void => void render(view(), document.body);
@@ -30,6 +38,7 @@ async function open(): Promise<void> {
   const { user, pass, height, time_ms } = await recovery.enrol();
   const [loaded] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
   const roundTripMs = loaded.responseStart - loaded.requestStart;
+  const prefix = `gatehouse.order.${network.id}.${user}.`;
   const visitor = {
     user,
     pass: fromHex(pass),
@@ -37,7 +46,8 @@ async function open(): Promise<void> {
     secretKey,
     isNewKey,
     isKeyShared: () => recovery.isShared,
-    notes: new OrderNotes(localStorage, `gatehouse.order.${network.id}.${user}.`, navigator.locks),
+    notes: new OrderNotes(localStorage, prefix),
+    unsigned: new UnsignedOrders(localStorage, store, prefix, navigator.locks),
     store,
     trustedTimeMs: time_ms,
     roundTripMs,
@@ -55,7 +65,9 @@ async function open(): Promise<void> {
   setInterval(draw, CLOCK_TICK_MS);
 }
 
+takeOverPage();
 draw();
+setTimeout(() => ((isOpeningSlowly = true), draw()), OPENING_MS_MAX);
 open().catch((error: Error) => {
   view = () =>
     html`<p class="opening" role="alert">

@@ -3,7 +3,7 @@
 import { encode, fromHex, publicKeyOf } from "@tessellate/client";
 import { fetchPatiently, isRefusal, parseIfJson } from "./patient-fetch.ts";
 
-const BUSY = "it is too busy to answer";
+const NO_ANSWER = "it does not answer, or cannot reach your wallet";
 
 /** The shop has answered, and said no. */
 export class Refusal extends Error {}
@@ -13,10 +13,10 @@ export async function ask<T>(path: string, body?: Uint8Array, headers?: HeadersI
   const request = body && { method: "POST", body: Uint8Array.from(body), headers };
   const answer = await fetchPatiently(path, request, (status, text) => {
     if (isRefusal(status)) throw new Refusal(text);
-    if (status !== 200 && path === "sign-in") throw new Error(BUSY);
+    if (status !== 200 && path === "sign-in") throw new Error(NO_ANSWER);
     return status === 200 ? parseIfJson<T>(text) : undefined;
   });
-  if (answer === undefined) throw new Error(BUSY);
+  if (answer === undefined) throw new Error(NO_ANSWER);
   return answer;
 }
 

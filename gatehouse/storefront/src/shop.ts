@@ -19,6 +19,8 @@ import { readChart, type Claim } from "./chart.ts";
 import { Live } from "./live.ts";
 import type { Hold, OrderNotes } from "./order-notes.ts";
 import {
+  isSameOrder,
+  NOT_STORED,
   sectionStepHeight,
   sendOrder,
   whenAnswered,
@@ -30,6 +32,7 @@ import {
   type Answer,
   type Order,
 } from "./orders.ts";
+import type { LeftOrder, UnsignedOrders } from "./unsigned-orders.ts";
 import type { Venue } from "./venue.ts";
 
 const CHART_EVERY_MS = 400;
@@ -62,6 +65,7 @@ export interface Visitor extends Pick<
   /** Whether another browser may be signing with this key too. */
   isKeyShared?: () => boolean;
   notes?: OrderNotes;
+  unsigned?: UnsignedOrders;
 }
 
 export interface Receipt {
@@ -101,6 +105,9 @@ export class Shop {
   readonly #client: Client;
   readonly #isKeyShared?: () => boolean;
   readonly #notes?: OrderNotes;
+  readonly #unsigned?: UnsignedOrders;
+  /** Settles when no top-up waits for its claim. The wallet's later orders wait for that, since they may need its money. */
+  #claims: Promise<unknown> = Promise.resolve();
   /** The ids of the calls that have had a receipt on this page. */
   readonly #followed = new Set<string>();
   /** The tickets that this browser knew when the page opened, as long as the account has them, and the seats that it is buying or giving. */
@@ -112,12 +119,13 @@ export class Shop {
   constructor(
     network: NetworkFile,
     readonly venue: Venue,
-    { user, pass, heldFrom = 0, isKeyShared, notes, ...options }: Visitor,
+    { user, pass, heldFrom = 0, isKeyShared, notes, unsigned, ...options }: Visitor,
     readonly changed: () => void,
   ) {
     this.user = user;
     this.#isKeyShared = isKeyShared;
     this.#notes = notes;
+    this.#unsigned = unsigned;
     this.earlierReceipts = notes?.answers() ?? [];
     const onTrouble = (trouble: Trouble) => {
       if (trouble.kind === "lied") this.lies = { count: (this.lies?.count ?? 0) + 1, last: trouble };
@@ -131,21 +139,22 @@ export class Shop {
       changed();
     });
     this.#takeUpStoredCalls();
-    notes?.takeLeft((order, hasPageGone) => this.#takeUpUnsigned(order, hasPageGone));
+    unsigned?.takeLeft((left) => this.#takeUpUnsigned(left));
   }
 
-  #takeUpUnsigned(order: Order, hasPageGone: boolean): void {
+  #takeUpUnsigned({ order, token, mayPlace }: LeftOrder): void {
     this.#takeUpStoredCalls();
     // Its page may have ended between storing the call and removing the note.
-    if (this.receipts.some((it) => !it.isUnsent && it.text === whileWaiting(this.venue, order))) return;
-    if (hasPageGone) return this.place(order);
-    this.receipts.push({
-      order,
-      state: "unknown",
-      text: whenLeft(this.venue, order),
-      chartHeight: 0,
-      beganMs: 0,
-    });
+    const isSent = (it: Receipt) => it.state === "waiting" && !it.isUnsent && isSameOrder(it.order, order);
+    if (!token && this.receipts.some(isSent)) return;
+    if (mayPlace) this.place(order, token);
+    else this.#tell(order, "unknown", whenLeft(this.venue, order));
+  }
+
+  /** For an order that this page does not send. */
+  #tell(order: Order, state: Receipt["state"], text: string): void {
+    this.receipts = [{ order, state, text, chartHeight: 0, beganMs: 0 }, ...this.receipts];
+    this.changed();
   }
 
   /** Whether a passkey has given the account to another key. */
@@ -299,12 +308,22 @@ export class Shop {
     return this.receipts.some(({ state, isUnsent }) => isUnsent && state === "waiting");
   }
 
-  place(order: Order): void {
+  /** The `token` is that of a top-up which an earlier page has left. */
+  place(order: Order, token?: string): void {
     this.#takeUpStoredCalls();
     if (this.#isKeyShared?.()) this.#client.rereadNonces();
-    const removeNote = this.#notes?.add(order);
-    const send = (options: CallOptions) => sendOrder(this.#client, this.venue, this.user, order, options);
-    void this.#follow(order, send, { isUnsent: true, onSigned: removeNote }).then(removeNote);
+    const note = this.#unsigned?.add(order, token);
+    if (this.#unsigned && !note) return this.#tell(order, "refused", NOT_STORED);
+    const send = async (options: CallOptions): Promise<Answer | undefined> => {
+      if (note && order.op === "topup") {
+        const claim = note.claim(this.#client.prepareCalls(this.wallet.id, FOR_EVER));
+        const turn = this.#claims.then(() => claim);
+        this.#claims = turn.catch(() => {});
+        if (!(await turn)) return undefined;
+      } else if (note && (order.op === "buy" || order.op === "give")) await this.#claims;
+      return sendOrder(this.#client, this.venue, this.user, order, options);
+    };
+    void this.#follow(order, send, { isUnsent: true, onSigned: note?.remove }).then(note?.remove);
   }
 
   /** Resolves when no passkey is on its way to the wallet, so that a read shows them all. */
@@ -351,9 +370,10 @@ export class Shop {
     return this.wallet.resend(order.op, call, options);
   }
 
+  /** `send` gives nothing if an earlier page may have sent the order. */
   async #follow(
     order: Order,
-    send: (options: CallOptions) => Promise<Answer>,
+    send: (options: CallOptions) => Promise<Answer | undefined>,
     { isUnsent, onSigned }: { isUnsent?: boolean; onSigned?: () => void } = {},
   ): Promise<void> {
     const receipt: Receipt = {
@@ -384,9 +404,15 @@ export class Shop {
     };
     for (;;) {
       try {
-        this.#showAnswer(receipt, await send({ ...FOR_EVER, isUnderWay, onStored }));
+        const answer = await send({ ...FOR_EVER, isUnderWay, onStored });
+        if (answer) this.#showAnswer(receipt, answer);
+        else Object.assign(receipt, { state: "unknown", text: whenLeft(this.venue, order), chartHeight: 0 });
         break;
       } catch (error) {
+        if (error instanceof DOMException && receipt.isUnsent) {
+          Object.assign(receipt, { state: "refused", text: NOT_STORED, chartHeight: 0 });
+          break;
+        }
         if (!(error instanceof NoOutcome)) {
           // The page is at fault, and the call may have been sent.
           const text = `Unknown: this page failed (${(error as Error).message}). Reload it to see what happened.`;

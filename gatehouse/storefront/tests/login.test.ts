@@ -172,3 +172,16 @@ test("a second tab does not replace a passkey that a closed one has left on its 
 
   await press(buyer.page, "Add a passkey", /has a passkey for this account already/);
 });
+
+// Bug 4074.
+test("once the account has moved, a held seat's Buy looks disabled", async () => {
+  const [{ buyer, user, laptop }, other] = [await buyerWithPasskey("9A"), await festival.buyer(0)];
+  await (await device(other.page)).syncFrom(laptop);
+  await buyer.choose("9B");
+  await buyer.sees("9B", "held");
+
+  await signIn(other.page, user);
+
+  await buyer.page.locator("#buy:disabled").waitFor();
+  await buyer.page.waitForFunction(`getComputedStyle(document.getElementById("buy")).opacity < 0.5`);
+});

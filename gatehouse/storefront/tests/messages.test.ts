@@ -78,6 +78,8 @@ test("the console opens without its last slash", async () => {
 // Bug 4026.
 test("a buyer is not told that their own seat is someone else's, or that its hold has lapsed", async () => {
   const { buyer } = await festival.buyerOn("own-seat", 0);
+  // The tab has no invitation, so the account must be open first.
+  await buyer.sees("6A", "free");
   const tab = await festival.tabBeside(buyer, 0);
   await buyer.choose("6A");
   await tab.sees("6A", "held");

@@ -151,3 +151,89 @@ test("a gift that waits for its recipient's wallet is said to", async () => {
   await buyer.page.locator("#outage", { hasText: "is not answering" }).waitFor();
   await festival.order("start", [0], 1 - home);
 });
+
+// Bug 4421. A crash brings back what `localStorage` had some seconds earlier.
+test("a top-up that could not be signed outlasts a reload, and happens once though a crash brings its note back", async () => {
+  const { buyer, home } = await visitor();
+  const { page } = buyer;
+  await page.reload();
+  await page.locator("#balance").getByText("£1,000").waitFor();
+  await festival.order("kill", [0], home);
+  await page.getByText("Add £100").click();
+  await page.locator("#outage", { hasText: "has not been sent yet" }).waitFor();
+  await page.reload();
+  await page.locator("#latest", { hasText: "Adding £100" }).waitFor();
+  const notes = await page.evaluate(
+    `JSON.stringify(Object.entries(localStorage).filter(([it]) => it.startsWith("unsent.")))`,
+  );
+  await festival.order("start", [0], home);
+  assert.match(await buyer.receipt(), /^Added £100/);
+
+  await page.evaluate(`for (const note of ${notes}) localStorage.setItem(...note)`);
+  await page.reload();
+
+  await page.locator("#activity li", { hasText: /^Unknown: .*Adding £100/ }).waitFor();
+  assert.equal(await page.locator("#activity li[data-state=waiting]").count(), 0);
+  await page.locator("#balance").getByText("£1,100", { exact: true }).waitFor();
+});
+
+// Bug 4018.
+test("an order that cannot be stored is said not to be placed", async () => {
+  const { buyer } = await visitor();
+  await buyer.choose("6A");
+  await buyer.sees("6A", "held");
+  await buyer.page.evaluate(`for (let size = 1 << 22; size > 0; size >>= 1)
+    try { for (;;) localStorage.setItem("filler" + localStorage.length, "x".repeat(size)) } catch {}`);
+
+  await buyer.buy("6A");
+
+  assert.match(await buyer.receipt(), /was not placed, and nothing was charged/);
+  await buyer.sees("6A", "held");
+});
+
+// Bug 4074.
+test("a newcomer whose wallet is down is told so, and let in when it is back", async () => {
+  for (const subnet of [0, 1]) await festival.order("kill", [0], subnet);
+
+  const page = await festival.visit("#0");
+
+  await page.getByText("cannot reach your wallet").waitFor();
+  for (const subnet of [0, 1]) await festival.order("start", [0], subnet);
+  await page.locator("#balance").getByText("£1,000").waitFor();
+});
+
+test("the storefront and the console say so if their script is lost, and a lost style sheet is asked for again", async () => {
+  for (const [path, loaded] of [
+    ["console/", "#order"],
+    ["#0", "#balance"],
+  ]) {
+    const page = await festival.visit(path, async (page) => {
+      await page.route("**/main.js", (route) => route.abort(), { times: 1 });
+      if (path === "#0") await page.route("**/style.css", (route) => route.abort(), { times: 2 });
+    });
+
+    await page.getByRole("link", { name: "try again" }).click();
+
+    await page.locator(loaded).waitFor();
+    await page.waitForFunction(`getComputedStyle(document.documentElement).colorScheme !== "normal"`);
+    assert.equal(await page.locator("#loading").count(), 0);
+  }
+});
+
+test("on a small phone a full basket leaves room for the map, and the last form can be reached", async () => {
+  const { buyer, home } = await visitor();
+  const { page } = buyer;
+  await page.setViewportSize({ width: 320, height: 568 });
+  await buyer.choose("7A");
+  await buyer.buy("7A");
+  await buyer.owns("7A", "£950");
+  for (const seat of ["7B", "7C", "7D", "7E"]) await buyer.choose(seat).then(() => buyer.sees(seat, "held"));
+
+  await look(buyer, home);
+
+  const basket = (await page.locator("#basket").boundingBox())!;
+  assert(basket.height < 568 / 2);
+  await page.evaluate("scrollTo(0, document.body.scrollHeight)");
+  const field = (await page.getByLabel("Recovery code").boundingBox())!;
+  assert(field.y >= 0 && field.y + field.height <= basket.y);
+});

@@ -180,3 +180,19 @@ test("a page goes on buying after the browser has closed its databases", async (
 
   await purchase(buyer, "9B", "£900");
 });
+
+// Bug 4423.
+test("open bug: a buyer who has taken no code loses the account when the browser deletes the site's data", async () => {
+  const buyer = await festival.buyer(0);
+  const { page } = buyer;
+  const user = await page.innerText("#buyer");
+  await purchase(buyer, "12A", "£950");
+  await page.goto("about:blank");
+  const tools = await page.context().newCDPSession(page);
+  const origin = new URL(festival.url).origin;
+  await tools.send("Storage.clearDataForOrigin", { origin, storageTypes: "local_storage,indexeddb" });
+
+  await page.goto(await festival.invite());
+
+  assert.notEqual(await page.innerText("#buyer"), user, "the bug is gone, so turn this assertion round");
+});
