@@ -13,4 +13,12 @@ A page first looks at the relayed proof, so an outage costs no further connectio
 
 **Cost.** A page that is cut off asks for the cached proof every 5 to 60 s.
 
-**What is left.** A page that first looks after the new chain has passed its height is not told.
+## A page that looks late
+
+Heights tell nothing once the new chain has passed the page's. So a gate that was closed meanwhile, or whose backup lacked only seconds, went back in silence, and admitted used tickets again. A buyer whose joining was lost was told that the account had moved.
+
+A page now notes the time of the last block that it has heard of. After a silence of 5 s it reads the chain's time gaps, and if that block lies in one, the chain has lost it. The test is "so does one that first looks when the new chain has passed its height…". With a real restore that lost 6 s, a gate and two buyers were each told once.
+
+**Cost.** One read after each silence, by gates and by buyers who have an order or have lost their account. Others make none, since a whole crowd would.
+
+**What is left.** The gaps rest on the nodes' dates, so clocks that hide the pause hide it from such a page. A gate whose last 3 s alone were lost may not be told either.

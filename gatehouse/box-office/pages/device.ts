@@ -2,12 +2,12 @@
 
 import { browserStore, toHex } from "@tessellate/client";
 import { html, render, type TemplateResult } from "lit-html";
-import { ask, Session, sleep, type Welcome } from "../shared/session.ts";
+import { takeOverPage } from "../../storefront/src/take-over.ts";
+import { ask, Session, type Welcome } from "../shared/session.ts";
 import { Keys } from "./keys.ts";
 import { restoreCount } from "./restore-notice.ts";
 
 const CLOCK_TICK_MS = 500;
-const STYLE_AGAIN_AFTER_MS = 3_000;
 
 export interface Device {
   session: Session;
@@ -26,23 +26,12 @@ export function showFailure({ message }: Error): void {
 }
 
 export function startPage(role: "buyer" | "gate", open: (device: Device) => () => TemplateResult): void {
-  document.getElementById("loading")?.remove();
-  void needStyle();
+  takeOverPage();
   redraw();
   setInterval(redraw, CLOCK_TICK_MS);
   openDevice(role)
     .then((device) => (view = open(device)))
     .catch(showFailure);
-}
-
-/** A browser asks for a style sheet only once. A script runs after that has come or failed. */
-async function needStyle(): Promise<void> {
-  const link = document.querySelector<HTMLLinkElement>("link[rel=stylesheet]")!;
-  if (getComputedStyle(document.documentElement).getPropertyValue("--is-styled")) return;
-  await sleep(STYLE_AGAIN_AFTER_MS);
-  const again = link.cloneNode() as HTMLLinkElement;
-  again.onerror = needStyle;
-  link.replaceWith(again);
 }
 
 async function openDevice(role: string): Promise<Device> {

@@ -36,7 +36,11 @@ startPage("gate", ({ session }) => {
       options,
     ),
   );
-  void watchForRestores(session, () => watch.seen?.isStale ?? true);
+  watchForRestores(session, () => ({
+    isCutOff: watch.seen?.isStale ?? true,
+    timeUs: watch.heardUs,
+    hasStake: true,
+  }));
   let turnstile: Turnstile | undefined;
   return () => {
     const [terms, , name] = watch.seen?.values ?? [];

@@ -1,26 +1,65 @@
 // After a restore from a backup a page goes on with the same key, and says that it has gone back.
 
+import { toHex } from "@tessellate/client";
 import { html, nothing, type TemplateResult } from "lit-html";
-import { isRestored } from "../shared/restores.ts";
+import { isRestored, lacksBlockAt } from "../shared/restores.ts";
 import { sleep, type Session } from "../shared/session.ts";
 
 /** How many restores this browser has gone back for, and how many of those its user has been told of. */
 const [COUNT_ITEM, TOLD_ITEM] = ["gatehouse.restores", "gatehouse.restores-told"];
 const LOOK_AFTER_MS = { least: 5_000, most: 60_000 };
+const LAST_BLOCK_ITEM = "gatehouse.last-block";
+const NOTE_EVERY_MS = 1_000;
+/** A page that is live hears of a block more often, and no subnet is restored as quickly. */
+const SILENCE_US_MIN = 5_000_000;
 
 export function restoreCount(): number {
   return Number(localStorage.getItem(COUNT_ITEM));
 }
 
-/** While the page hears nothing, it looks for a restore, and reloads if there was one. Call it as the session is made. */
-export async function watchForRestores({ cell, site }: Session, isCutOff: () => boolean): Promise<void> {
+/** What a page has heard from the network. */
+export interface Heard {
+  isCutOff: boolean;
+  /** Of the last block, or 0. */
+  timeUs: number;
+  /** Whether a restore may matter to its user. Others make no read for one, since a whole crowd would. */
+  hasStake: boolean;
+}
+
+/** Reloads the page once any tab has found a restore. Call it as the session is made. */
+export function watchForRestores(session: Session, heard: () => Heard): void {
   const count = restoreCount();
-  for (let pauseMs = LOOK_AFTER_MS.least; restoreCount() === count;) {
-    await sleep(pauseMs);
-    pauseMs = isCutOff() ? Math.min(LOOK_AFTER_MS.most, 1.2 * pauseMs) : LOOK_AFTER_MS.least;
-    if (isCutOff() && (await isRestored(cell, site))) localStorage.setItem(COUNT_ITEM, String(count + 1));
-  }
-  location.reload();
+  const whileSame = async (pauseMs: () => number, isFound: () => Promise<boolean>): Promise<void> => {
+    while (restoreCount() === count) {
+      await sleep(pauseMs());
+      if (await isFound().catch(() => false)) localStorage.setItem(COUNT_ITEM, String(count + 1));
+    }
+    location.reload();
+  };
+  let pauseMs = LOOK_AFTER_MS.least;
+  void whileSame(
+    () => (pauseMs = heard().isCutOff ? Math.min(LOOK_AFTER_MS.most, 1.2 * pauseMs) : LOOK_AFTER_MS.least),
+    async () => heard().isCutOff && isRestored(session.cell, (signal) => session.fetchEventProof(signal)),
+  );
+  void whileSame(
+    () => NOTE_EVERY_MS,
+    () => isLastBlockLost(session, heard(), count),
+  );
+}
+
+/** Notes the block that the page has heard of. After a silence, it first checks that the chain still has the one that it replaces. */
+async function isLastBlockLost(
+  { cell, key, welcome }: Session,
+  { timeUs, hasStake }: Heard,
+  count: number,
+): Promise<boolean> {
+  const item = `${LAST_BLOCK_ITEM}.${welcome.network.id}.${toHex(key)}.${count}`;
+  const last: Omit<Heard, "isCutOff"> | null = JSON.parse(localStorage.getItem(item) ?? "null");
+  if (timeUs <= (last?.timeUs ?? 0)) return false;
+  const needsCheck = last && (last.hasStake || hasStake) && timeUs - last.timeUs > SILENCE_US_MIN;
+  if (needsCheck && (await lacksBlockAt(cell, last.timeUs))) return true;
+  localStorage.setItem(item, JSON.stringify({ timeUs, hasStake }));
+  return false;
 }
 
 export function restoreNotice(advice: string): TemplateResult | typeof nothing {

@@ -5,14 +5,14 @@ import { when } from "../shared/event.ts";
 import { accountPanel, signInPanel } from "./account-panel.ts";
 import { redraw, startPage } from "./device.ts";
 import { drawPanel, joinPanel, queuePanel } from "./queue-panel.ts";
-import { restoreNotice, watchForRestores } from "./restore-notice.ts";
+import { restoreCount, restoreNotice, watchForRestores } from "./restore-notice.ts";
 import { seatsPanel } from "./seats-panel.ts";
 import { ticketsPanel } from "./tickets-panel.ts";
 import { Visit, type EventState } from "./visit.ts";
 
 startPage("buyer", (device) => {
   const visit = new Visit(device);
-  void watchForRestores(device.session, () => visit.isStale || visit.account === undefined);
+  watchForRestores(device.session, () => visit.heard);
   return () => page(visit);
 });
 
@@ -31,7 +31,7 @@ function page(visit: Visit): TemplateResult {
       ${visit.isStale ? html`<p class="notice" role="alert">Reconnecting. What you see may be out of date.</p>` : nothing}
       ${visit.isStale ? nothing : restingNotice(visit, event)}
       ${visit.isOver ? html`<p class="notice" id="over">${event.isCancelled ? "This event has been cancelled. Refunds go to the cards that paid, and each ticket shows how its own stands." : "The sale has ended."}</p>` : nothing}
-      ${visit.isSignedOut ? html`<p class="notice" role="alert">Your account has moved to another device, so the codes that this one showed are void.</p>` : nothing}
+      ${visit.isSignedOut ? html`<p class="notice" role="alert">${restoreCount() ? "Your account was lost in a restore, or has" : "Your account has"} moved to another device, so the codes that this one showed are void.</p>` : nothing}
       ${account ? ticketsPanel(visit, event, account) : nothing}
       ${visit.isOver ? nothing : sale(visit, event)}
       ${account ? html`${drawPanel(visit, event.draw, account)} ${accountPanel(visit, terms, account)}` : signInPanel(visit)}

@@ -63,10 +63,7 @@ function ticket(
   const [code, place] = [visit.buyer.code(buyer, number, index), placeName(section, it.seat)];
   const giveBack = async (): Promise<void> => {
     if (confirm(`Return this ticket for ${price}?\n${section.name}: ${place}`))
-      await visit.do(
-        "Returning the ticket…",
-        async () => void (await visit.buyer.call("refund", { buyer, number, ticket: index })),
-      );
+      await visit.giveBack({ buyer, number, ticket: index });
   };
   const face = (): TemplateResult =>
     html`<img alt="QR code" src=${encodeQR(code, "data-url", { border: 4, scale: 8 })} /><code

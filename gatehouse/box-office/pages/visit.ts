@@ -1,7 +1,8 @@
 // What one buyer's page knows, and what it is doing.
 
 import { publicKeyOf, toHex, type Passkey } from "@tessellate/client";
-import { Buyer } from "../shared/buyer.ts";
+import { Buyer, type Purchase } from "../shared/buyer.ts";
+import type { EventCell } from "../shared/event-cell.ts";
 import { capacityOf, msOf } from "../shared/event.ts";
 import type { Account, Draw, Order, Section, Terms } from "../shared/event.ts";
 import { EVERY_MS, Follower, type AccountViews } from "../shared/follower.ts";
@@ -10,12 +11,15 @@ import type { Basket } from "./basket.ts";
 import { CardCheck } from "./card-check.ts";
 import { redraw, showFailure, type Device } from "./device.ts";
 import { LastSeen } from "./last-seen.ts";
+import type { Heard } from "./restore-notice.ts";
 import { Status } from "./status.ts";
-import { UnsentOrder } from "./unsent-order.ts";
+import { UnsentRequest } from "./unsent-request.ts";
 
 /** A page that has heard nothing by then shows what it last knew. */
 const OPENING_MS = 3_000;
 const HAD_ACCOUNT_ITEM = "gatehouse.had-account";
+
+type Refund = EventCell["calls"]["refund"]["args"];
 
 export interface EventState {
   terms: Terms;
@@ -48,14 +52,19 @@ export class Visit {
   readonly cardCheck: CardCheck;
   readonly #follower: Follower;
   readonly #lastSeen: LastSeen;
-  readonly #unsentOrder: UnsentOrder;
+  readonly #unsent: { order: UnsentRequest<Purchase>; refund: UnsentRequest<Refund> };
   readonly #chart = new Watch<[Uint8Array | undefined]>(() => (this.#reviewBasket(), redraw()), showFailure);
   /** The orders for which new codes have been asked, each with the `held_since` of that time. */
   readonly #recoding = new Set<string>();
 
   constructor(readonly device: Device) {
     this.buyer = new Buyer(device.session, device.keys.signedInTo);
-    this.#unsentOrder = new UnsentOrder(this.buyer);
+    this.#unsent = {
+      order: new UnsentRequest(device.session, "order", (it, onStored) => this.buyer.submit(it, onStored)),
+      refund: new UnsentRequest(device.session, "refund", (it, onStored) =>
+        this.buyer.call("refund", it, onStored),
+      ),
+    };
     const keys = device.keys.all.map(publicKeyOf);
     this.#follower = new Follower(device.session, keys, () => this.#show(), showFailure);
     this.#lastSeen = new LastSeen(device.session, this.#follower);
@@ -74,6 +83,15 @@ export class Visit {
 
   get isStale(): boolean {
     return this.#follower.isStale || !!this.#chart.seen?.isStale;
+  }
+
+  get heard(): Heard {
+    const { holder, account } = this.#follower;
+    return {
+      isCutOff: this.isStale || this.account === undefined,
+      timeUs: (this.account ? account : holder).heardUs,
+      hasStake: !!this.account?.placed.length || this.isSignedOut,
+    };
   }
 
   /** While the page has no connection, when it last knew the account. */
@@ -161,25 +179,30 @@ export class Visit {
       return this.status.tell("refused", "Your order was not placed, since your card is being changed.");
     const { session } = this.device;
     for (const call of session.leftCalls()) if (call.method === "order") session.cell.client.discard(call);
-    this.#unsentOrder.discard();
+    this.#unsent.order.discard();
     return this.do("Placing your order…", async () => {
-      this.#unsentOrder.keep(this.buyer.purchase(number, sectionId, section.price, seats));
-      await this.#unsentOrder.send();
+      await this.#unsent.order.send(this.buyer.purchase(number, sectionId, section.price, seats));
       this.#showBasket(undefined);
       scrollTo({ top: 0 });
     });
   }
 
+  giveBack(ticket: Refund): Promise<void> {
+    return this.do("Returning the ticket…", () => this.#unsent.refund.send(ticket));
+  }
+
   get #hasLeftCalls(): boolean {
-    return this.device.session.leftCalls().length > 0 || this.#unsentOrder.isLeft;
+    return this.device.session.leftCalls().length > 0 || Object.values(this.#unsent).some((it) => it.isLeft);
   }
 
   async #finishLeftCalls(): Promise<void> {
     const calls = this.device.session.leftCalls();
     const endings = calls.map((call) => this.buyer.resume(call));
-    // A page may have ended between storing an order's call and removing its note.
-    if (calls.some((it) => it.method === "order")) this.#unsentOrder.discard();
-    if (this.#unsentOrder.isLeft) endings.push(this.#unsentOrder.send());
+    for (const [method, unsent] of Object.entries(this.#unsent)) {
+      // A page may have ended between storing a call and removing its note.
+      if (calls.some((it) => it.method === method)) unsent.discard();
+      if (unsent.isLeft) endings.push(unsent.resume());
+    }
     // The page stays busy until the last has ended, even if an earlier one is refused.
     await Promise.allSettled(endings);
     await Promise.all(endings);
@@ -226,7 +249,8 @@ export class Visit {
     }
     if (holder.seen && number === undefined) this.account = null;
     // It must not surprise a buyer who gets the account back.
-    if (holder.seen?.isStale === false && number === undefined) this.#unsentOrder.discard();
+    if (holder.seen?.isStale === false && number === undefined)
+      for (const it of Object.values(this.#unsent)) it.discard();
     if (account.seen && number !== undefined) this.#showAccount(number, account.seen.values);
     this.#reviewBasket();
     redraw();

@@ -120,8 +120,9 @@ export class Buyer {
   async call<M extends Method>(
     method: M,
     args: EventCell["calls"][M]["args"],
+    onStored?: () => void,
   ): Promise<EventCell["calls"][M]["reply"]> {
-    return this.#hear(this.session.call<Method>(method, args));
+    return this.#hear(this.session.call<Method>(method, args, onStored));
   }
 
   /** For one of the session's `leftCalls`. It ends as `call` does. */

@@ -25,6 +25,8 @@ const IDLE_MS = 120_000;
 const LOOK_GAP_MS = 20_000;
 /** A page that rests says that it is out of date once a poll has taken this long. */
 const POLL_MS_MAX = 8_000;
+/** If the date has gained this much on the monotonic clock, the device has slept. */
+const SLEEP_MS_MIN = 2_000;
 const RELAY = { tries: 3, tryMs: 2_000, pauseMs: 500, ageMsMax: 10_000 };
 /** A timer takes no more than 24 days. */
 const TIMER_MS_MAX = 60_000;
@@ -42,6 +44,8 @@ export type AccountViews = [
 interface Polling {
   sinceMs: number;
   timer?: ReturnType<typeof setTimeout>;
+  /** Between polls, how far the date was ahead of the monotonic clock when the last one ended. */
+  dateOffsetMs?: number;
 }
 
 /** What the buyer is doing. */
@@ -66,6 +70,8 @@ export class Follower {
   #isReady = false;
   #isStopped = false;
   #timer?: ReturnType<typeof setTimeout>;
+  /** It is set from a touch of a page that rests without an account, until the page looks for one. */
+  #lookTimer?: ReturnType<typeof setTimeout>;
   /** It is set while the page rests. */
   #polling?: Polling;
 
@@ -125,9 +131,16 @@ export class Follower {
   /** The buyer has tapped or typed, or the page has come back into view. */
   touch(): void {
     this.#touchedMs = this.session.nowMs();
-    if (!this.#hasAccount && this.#touchedMs - (this.restingSinceMs ?? Infinity) > LOOK_GAP_MS)
-      this.lookAgain();
-    else this.#review();
+    const polling = this.#polling;
+    // Sleep stops the timer of the next poll, and the clock by which the page counts down.
+    if (polling && dateOffsetMs() - (polling.dateOffsetMs ?? Infinity) > SLEEP_MS_MIN)
+      this.#pollLater(polling, 0);
+    if (polling && !this.#hasAccount) {
+      const waitMs = polling.sinceMs + LOOK_GAP_MS - this.#touchedMs;
+      if (waitMs <= 0) return this.lookAgain();
+      this.#lookTimer ??= setTimeout(() => this.lookAgain(), waitMs);
+    }
+    this.#review();
   }
 
   /** Goes live until it has heard of its account once more. */
@@ -182,7 +195,8 @@ export class Follower {
       this.#timer = setTimeout(() => this.#changed(), Math.min(Math.abs(liveForMs), TIMER_MS_MAX));
     if (liveForMs > 0 || this.#isStopped) {
       clearTimeout(this.#polling?.timer);
-      this.#polling = undefined;
+      clearTimeout(this.#lookTimer);
+      this.#polling = this.#lookTimer = undefined;
     } else if (!this.#polling) this.#pollLater((this.#polling = { sinceMs: this.session.nowMs() }));
 
     if (liveForMs <= 0) return this.session.cell.client.disconnect();
@@ -226,12 +240,16 @@ export class Follower {
     );
   }
 
-  #pollLater(polling: Polling): void {
+  #pollLater(
+    polling: Polling,
+    inMs: number = nextPollInMs(this.event.seen!.values, this.session.nowMs()),
+  ): void {
     const show = (seen: Seen<EventViews> | undefined): void => {
       this.event.seen = seen ?? { ...this.event.seen!, isStale: true };
       this.#changed();
     };
     const poll = async (): Promise<void> => {
+      polling.dateOffsetMs = undefined;
       polling.timer = setTimeout(() => show(undefined), POLL_MS_MAX);
       const seen = await this.#readEvent().catch(() => undefined);
       if (this.#polling !== polling) return;
@@ -239,15 +257,17 @@ export class Follower {
       show(seen);
       if (this.#polling === polling) this.#pollLater(polling);
     };
-    polling.timer = setTimeout(poll, nextPollInMs(this.event.seen!.values, this.session.nowMs()));
+    clearTimeout(polling.timer);
+    [polling.timer, polling.dateOffsetMs] = [setTimeout(poll, inMs), dateOffsetMs()];
   }
 
   /** If the organiser's servers give nothing true and recent, it asks the network, so they cannot keep a buyer from a turn. */
   async #readEvent(): Promise<Seen<EventViews>> {
-    const { cell, site } = this.session;
+    const { cell } = this.session;
     for (let tries = 0; tries < RELAY.tries; tries++) {
-      const seen = await fetch(`${site}/api/event`, { signal: AbortSignal.timeout(RELAY.tryMs) })
-        .then(async (it) => cell.readRelayed(eventViews(cell), new Uint8Array(await it.arrayBuffer())))
+      const seen = await this.session
+        .fetchEventProof(AbortSignal.timeout(RELAY.tryMs))
+        .then((proof) => cell.readRelayed(eventViews(cell), proof))
         .catch(() => undefined);
       // A page that rests is always some seconds behind, and says that it is out of date only when it can learn nothing.
       if (seen && this.session.nowMs() - msOf(BigInt(seen.stamp.timeUs)) <= RELAY.ageMsMax)
@@ -256,4 +276,8 @@ export class Follower {
     }
     return cell.read(eventViews(cell));
   }
+}
+
+function dateOffsetMs(): number {
+  return Date.now() - performance.now();
 }

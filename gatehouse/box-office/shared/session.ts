@@ -2,7 +2,7 @@
 
 import { Cell, Client, fromHex, NoOutcome, parseCell, toHex } from "@tessellate/client";
 import type { Call, CallOptions, NetworkFile, OutcomeOf, Store } from "@tessellate/client";
-import { fetchPatiently, isRefusal, parseIfJson } from "../../storefront/src/patient-fetch.ts";
+import { fetchPatiently, isRefusal, parseIfJson, pauseAskedBy } from "../../storefront/src/patient-fetch.ts";
 import { EventCell } from "./event-cell.ts";
 import { toJson } from "./json.ts";
 
@@ -50,6 +50,7 @@ export class Session {
   readonly #followed = new Set<string>();
   #pass = { renewAtMs: 0, untilMs: 0 };
   #renewal?: Promise<void>;
+  #proofsPausedUntilMs = 0;
 
   constructor(
     readonly site: string,
@@ -74,6 +75,17 @@ export class Session {
     this.#renewal ??= this.#renewPass().finally(() => (this.#renewal = undefined));
     if (this.nowMs() < this.#pass.untilMs) this.#renewal.catch(() => {});
     else await this.#renewal;
+  }
+
+  /** The proof of the event that the organiser's servers give to all. It fails without asking while their `Retry-After` lasts. */
+  async fetchEventProof(signal: AbortSignal): Promise<Uint8Array> {
+    if (performance.now() >= this.#proofsPausedUntilMs) {
+      const response = await fetch(`${this.site}/api/event`, { signal });
+      const body = new Uint8Array(await response.arrayBuffer());
+      if (response.ok) return body;
+      this.#proofsPausedUntilMs = performance.now() + pauseAskedBy(response.headers);
+    }
+    throw new NoAnswer("The box office gives no proof.");
   }
 
   /** Gets all that a first call would wait for. */

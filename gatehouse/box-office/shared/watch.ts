@@ -1,4 +1,4 @@
-import type { Seen, WatchOptions } from "@tessellate/client";
+import type { Seen, Stamp, WatchOptions } from "@tessellate/client";
 
 /** As the client's rule `fresh.silence`, which speaks only of what one subscription has yielded. */
 const SILENCE_MS_MAX = 5_000;
@@ -6,6 +6,8 @@ const SILENCE_MS_MAX = 5_000;
 /** The newest certified state of one subject at a time. */
 export class Watch<T> {
   seen?: Seen<T>;
+  /** The time of the last block that it has heard of. */
+  heardUs = 0;
   /** The last height at which `seen` was shown to hold. */
   #height = 0;
   #current?: { subject: unknown; everyMs: number; stop: AbortController };
@@ -38,13 +40,13 @@ export class Watch<T> {
     old?.stop.abort();
     if (old?.subject !== subject) this.seen = undefined;
     const { signal } = (this.#current = { subject, everyMs, stop: new AbortController() }).stop;
-    const onUnchanged = ({ height }: { height: number }): void => {
-      if (!signal.aborted) this.#show(this.seen!, height);
+    const onUnchanged = (stamp: Stamp): void => {
+      if (!signal.aborted) this.#hear(this.seen!, stamp);
     };
     const run = async (): Promise<void> => {
       for await (const seen of start?.({ signal, everyMs, onUnchanged }) ?? []) {
         if (signal.aborted) return;
-        this.#show(seen, seen.stamp.height);
+        this.#hear(seen, seen.stamp);
       }
     };
     if (everyMs === Infinity || !this.seen) this.#endSilence();
@@ -64,6 +66,11 @@ export class Watch<T> {
   /** Shows an earlier state as stale, if it has heard nothing yet. */
   assume(seen: Seen<T>): void {
     if (!this.seen) this.#show({ ...seen, isStale: true }, 0);
+  }
+
+  #hear(seen: Seen<T>, { height, timeUs }: Stamp): void {
+    this.heardUs = timeUs;
+    this.#show(seen, height);
   }
 
   #show(seen: Seen<T>, height: number): void {

@@ -10,7 +10,11 @@ import { openSale, organiser, read, referenceOf } from "./sale.ts";
 
 const [browser, errors] = [await launchChromium(), [] as string[]];
 const ANN = { name: "Ann", email: "ann@example.org" };
-before(openSale);
+let firstSeenUs: number;
+before(async () => {
+  await openSale();
+  firstSeenUs = (await organiser.device().cell.read([])).stamp.timeUs;
+});
 afterEach(async () => {
   await Promise.all(browser.contexts().map((it) => it.close()));
   assert.deepEqual(errors.splice(0), []);
@@ -78,6 +82,24 @@ test("and an outage that is longer than any one request waits", async () => {
 
   await ann.tickets.waitFor();
   assertChargedOnce(number);
+});
+
+// Bug 4420.
+test("so does the return of a ticket", async () => {
+  const { ann, number, setOut } = await joined("6013");
+  for (const button of [/^Field/, /^Pay/]) await ann.press(button);
+  await ann.tickets.waitFor();
+  setOut(true);
+  await ann.page.reload();
+  await ann.press("Return for a refund");
+  await ann.sees("Returning the ticket");
+
+  await ann.page.reload();
+  await ann.sees("Finishing your last request");
+  setOut(false);
+
+  await ann.sees(/^Refunded$/);
+  assert.equal(read("accounts", String(number)).tickets, 0);
 });
 
 test("an order that cannot be stored is said not to be placed", async () => {
@@ -186,6 +208,27 @@ test("after a restore, a page and a gate say so and go on with their keys", asyn
   await ann.page.locator("[role=alert]").first().waitFor({ state: "detached" });
 });
 
+// The chain's first gap ends at its first block, so a block of 1970 is one that it has lost.
+test("so does one that first looks when the new chain has passed its height, but not one that was only away", async () => {
+  const gate = await new GatePage(organiser, errors).open(browser, "/gate");
+  const item = `Object.keys(localStorage).find((it) => it.includes("last-block"))`;
+  const comeBackFrom = async (timeUs: number) => {
+    await until("the note", () => gate.page.evaluate(item));
+    await gate.page.goto(`${organiser.site}/style.css`);
+    await gate.page.evaluate(`localStorage.setItem(${item}, '{"timeUs": ${timeUs}, "hasStake": true}')`);
+    await gate.page.goto(`${organiser.site}/gate`);
+  };
+  await comeBackFrom(firstSeenUs);
+  await until("the next note", () =>
+    gate.page.evaluate(`JSON.parse(localStorage.getItem(${item})).timeUs > ${firstSeenUs}`),
+  );
+  assert.equal(await gate.page.locator("#restored").count(), 0);
+
+  await comeBackFrom(1);
+
+  await gate.sees("The network was restored from a backup");
+});
+
 test("so does a server, but not one whose read has failed for another reason", async () => {
   const open = () => organiser.device().cell;
   const reader = new Reader(open);
@@ -198,6 +241,23 @@ test("so does a server, but not one whose read has failed for another reason", a
   await reader.lookForRestore();
 
   assert.equal((await reader.cell.read([reader.cell.value("terms")])).values[0]!.id, "summer");
+});
+
+// Bug 4073.
+test("the event's proof is not asked for while `Retry-After` lasts", async (t) => {
+  const session = organiser.device();
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const limited = async () => new Response("", { status: 429, headers: { "retry-after": "12" } });
+  const { mock } = t.mock.method(globalThis, "fetch", limited);
+  const asked = [];
+
+  for (nowMs of [0, 11_000, 12_000]) {
+    await assert.rejects(session.fetchEventProof(new AbortController().signal));
+    asked.push(mock.callCount());
+  }
+
+  assert.deepEqual(asked, [1, 1, 2]);
 });
 
 // Bugs 4017 and 4026. It slows the queue, so it comes last.
