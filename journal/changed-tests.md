@@ -1572,3 +1572,9 @@ Nobody else has read these yet.
 |---|---|---|
 | "a purchase that the page was closed on before it could be signed leaves a receipt" | Its browser has no Web Locks, and its name says so | With them the purchase is now placed ([bug 4018](bugs/bug-4018-an-order-was-dropped-in-an-outage.md)), which `outage.test.ts` shows |
 | "a buyer is not told that their own seat is someone else's…" | It waits for the account before it opens the second tab | It timed out once under load, as that tab showed no seat. By reading, the tab has no invitation, and is refused if it enrols first |
+
+## Indexes
+
+| Test | Change | Verdict |
+|---|---|---|
+| `an_index_is_built_again_after_a_conversion…` | It no longer expects the compiler to ask for `after(..)`, [which has no effect now](bugs/bug-4011-an-index-stayed-ready-after-a-conversion.md). Its second release has neither that nor `on_every_upgrade` | Stricter, by its author's reading. Nobody else has checked it |

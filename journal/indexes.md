@@ -21,15 +21,30 @@ An index that is silently incomplete or stale gives wrong answers, so the design
 
 | | |
 |---|---|
-| The author forgets to build it | Reads fail, and the next write begins the build |
-| A conversion changes the rows | It does not compile until the map names it. The index's row has those names, so it no longer matches |
+| The author forgets to build it | The upgrade begins the build |
+| A conversion changes the rows, or a release has the index on another map or not at all | Replicas delete its state, as below |
 | An `#[upgrade]` handler writes to an empty map, and a conversion then changes that row | In a conversion the index never becomes ready |
-| A release leaves the index out, writes, and a later one has it again | Replicas refuse to drop an item that has data, so it must be emptied first |
-| A second constant for the same map, or `store::put` | Nothing |
+| A second constant for the same map, or `store::put` | [Every write passes the index](bugs/bug-4010-a-second-constant-left-an-index-stale.md) |
 
 **A wrong guess.** A new cell's index is ready at its first write, because the map is empty. But to find that out was a walk, after which `cell::new_id` traps, so a shop's first order would have failed and no other. A `first` with no room for its result is therefore no walk.
 
 **The clearing house** is now [an example](../examples/clearing-house/src/lib.rs), of 211 lines where it had 251 (formatted alike, without comments and blank lines). Both hand-made indexes are gone, and three reads are queries.
 Its hall of 20,000 seats sells out, where the scan ran out of gas at 10,500, because an index of free runs finds the best fit. A third of the house is still the bundle's state machine, which only `await` or a join of answers would shorten.
 
-**Tests.** `indexes::` in the kit, and `bridge::indexes` for a restore and a move in mid-build.
+**Tests.** `indexes::` and `index_stories::` in the kit, and `bridge::indexes` for a restore and a move in mid-build.
+
+## Replicas decide when an index is out of date
+
+At first the index judged itself. Its state held the map's name and the conversions that the author had named, and counted only while the source had the same. Testers found three ways past that in an hour: bugs 4011, 4012 and 4079.
+All have one cause: a module does not know what ran before it, and none of its code need run in an upgrade.
+
+| Option | Verdict |
+|---|---|
+| Check `after(..)` against the module's conversions, and put more into the state | It mends 4011 alone. After a rollback, the module and the state are both as they were |
+| The SDK exports an `upgrade` handler of its own | It sees no conversion, and a module has only one such export |
+| Build every index at every upgrade | Each deploy would take each index away |
+| **The schema lists each index and its map, and the manager acts on a difference** | Chosen, as the rule `types.indexes`. `after(..)`, its check and the comparison of definitions went. The state's row now says `Ready` only when that is true, which clients that read it directly depend on |
+
+It costs a line of `tess.schema` that replicas of version 17 refuse, and about 50 lines in the manager.
+
+The property test came first. It takes a cell through 40 random upgrades, writes and waits, among ten releases, for each of 40 seeds. The old code failed its first seed.

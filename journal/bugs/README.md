@@ -826,3 +826,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4260 | [after `realign` had brought a tenant's owners, a lost order passed for carried out](bug-4260-learnt-owners-skipped-their-orders.md) |
 | 4241 | [a subnet that was added after a restore was never heard](bug-4241-a-lost-subnets-keys-stayed.md) |
 | 4300 | [the proof of a lost epoch can mislead another subnet](bug-4300-a-lost-proof-misleads-another-subnet.md) (open) |
+| 4010 | [a second constant or a raw write left an index stale](bug-4010-a-second-constant-left-an-index-stale.md) |
+| 4011 | [an index stayed ready after a conversion of its map](bug-4011-an-index-stayed-ready-after-a-conversion.md) |
+| 4012 | [a rollback revived a stale index](bug-4012-a-rollback-revived-a-stale-index.md) |
+| 4053 | [callers' names stopped an index's build for good](bug-4053-callers-names-stopped-an-index-build.md) |
+| 4078 | [a new index made a cell that had skipped a release refuse its upgrade](bug-4078-a-new-index-refused-a-skipped-release.md) |
+| 4079 | [`dropped` did not empty the index of an idle cell](bug-4079-a-dropped-index-was-not-emptied.md) |

@@ -76,7 +76,7 @@ pub(crate) struct Mark {
     added_bytes: i64,
 }
 
-/// What handlers have done: each key's last value, and their calls and timers, encoded.
+/// What handlers have done: the last value of each key but those that were absent and still are, and their calls and timers, encoded.
 #[derive(PartialEq)]
 pub(crate) struct Effects(pub(crate) BTreeMap<Vec<u8>, Option<Vec<u8>>>, Vec<Vec<u8>>, Vec<Vec<u8>>);
 
@@ -297,10 +297,17 @@ impl HostContext {
     }
 
     pub(crate) fn effects(&mut self, since: Mark) -> Effects {
-        let keys = self.journal[since.writes..].iter().map(|(key, _)| &self.journal_bytes[key.clone()]);
+        let mut was_there = BTreeMap::new();
+        for (key, old) in &self.journal[since.writes..] {
+            was_there.entry(&self.journal_bytes[key.clone()]).or_insert(old.is_some());
+        }
+        let written = was_there.into_iter().filter_map(|(key, was_there)| {
+            let value = self.ctx.state.get(key).map(Vec::from);
+            (was_there || value.is_some()).then(|| (key.to_vec(), value))
+        });
         let call = |it: &Request| encode(&(it.to, &it.method, &it.args, &it.handler, &it.context));
         Effects(
-            keys.map(|key| (key.to_vec(), self.ctx.state.get(key).map(Vec::from))).collect(),
+            written.collect(),
             self.sends[since.sends..].iter().map(call).collect(),
             self.timers[since.timers..].iter().map(|it| encode(&(it.at, &it.handler, &it.args))).collect(),
         )

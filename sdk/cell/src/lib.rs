@@ -109,4 +109,6 @@ pub mod expansion {
     pub use crate::declared::{Alias, Declaration, Word};
     pub use crate::describe::{Awaited, Item, Section, Stored};
     pub use crate::entry::{run, run_answer, run_conversion, run_convert, run_query};
+    #[cfg(target_arch = "wasm32")]
+    pub use crate::host::WriteHook;
 }

@@ -40,11 +40,6 @@ impl<T: Data> Outbox<T> {
         self.0.kind()
     }
 
-    #[doc(hidden)]
-    pub const fn may_be_converted_by(&self, _: &str) -> bool {
-        true
-    }
-
     /// Adds an entry and returns its id, which comes from `name` alone. The bridge makes the idempotency key from that id.
     ///
     /// The webhook acts once for each name, and a restore from a backup can make handlers run again with other counters and at

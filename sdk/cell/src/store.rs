@@ -1,6 +1,6 @@
 //! The cell's store as plain bytes, under [`Value`](crate::Value) and [`Map`](crate::Map).
 //!
-//! Keys are at most 256 bytes and values at most 64 KiB. A handler sees its own writes.
+//! Keys are at most 256 bytes and values at most 64 KiB. A handler sees its own writes. A write to a map's row updates its indexes.
 
 use alloc::vec::Vec;
 
@@ -11,10 +11,12 @@ pub fn get(key: &[u8]) -> Option<Vec<u8>> {
 }
 
 pub fn put(key: &[u8], value: &[u8]) {
+    host::notify_indexes(key, Some(value));
     host::put(key, value);
 }
 
 pub fn delete(key: &[u8]) {
+    host::notify_indexes(key, None);
     host::delete(key);
 }
 

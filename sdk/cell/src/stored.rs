@@ -42,11 +42,6 @@ impl<T: Data> Value<T> {
         "value"
     }
 
-    #[doc(hidden)]
-    pub const fn may_be_converted_by(&self, _: &str) -> bool {
-        true
-    }
-
     pub const fn key(&self) -> &'static [u8] {
         self.name.text.as_bytes()
     }
@@ -71,10 +66,7 @@ impl<T: Data> Value<T> {
 /// copies the map over many blocks, so its conversions may take any number of rows.
 pub struct Map<K, V> {
     name: Name,
-    /// If it has indexes, what updates them before an entry is written or removed.
-    before_write: Option<fn(&K, Option<&V>)>,
-    /// The conversions that those indexes are built after.
-    indexed_after: &'static [&'static str],
+    entries: PhantomData<(K, V)>,
 }
 
 impl<K: Key, V: Data> Map<K, V> {
@@ -88,29 +80,7 @@ impl<K: Key, V: Data> Map<K, V> {
     #[doc(hidden)]
     pub const fn declared(name: &'static str, marker: &'static str) -> Self {
         const { V::TYPE.check_raw(true) };
-        Self { name: Name { text: checked(name, true), marker }, before_write: None, indexed_after: &[] }
-    }
-
-    /// What `#[stored(index(..))]` adds.
-    #[doc(hidden)]
-    pub const fn indexed(
-        self,
-        before_write: fn(&K, Option<&V>),
-        indexed_after: &'static [&'static str],
-    ) -> Self {
-        Self { before_write: Some(before_write), indexed_after, ..self }
-    }
-
-    /// A conversion changes rows without their indexes, so those must say that they are built after it.
-    #[doc(hidden)]
-    pub const fn may_be_converted_by(&self, conversion: &str) -> bool {
-        let mut named = self.indexed_after;
-        while let [first, rest @ ..] = named
-            && !are_equal(first.as_bytes(), conversion.as_bytes())
-        {
-            named = rest;
-        }
-        self.before_write.is_none() || !named.is_empty()
+        Self { name: Name { text: checked(name, true), marker }, entries: PhantomData }
     }
 
     pub const fn name(&self) -> &'static str {
@@ -152,17 +122,11 @@ impl<K: Key, V: Data> Map<K, V> {
 
     #[inline]
     pub fn insert(&self, key: &K, value: &V) {
-        if let Some(update_indexes) = self.before_write {
-            update_indexes(key, Some(value));
-        }
         store::put(&self.key(key), &encode(value));
     }
 
     #[inline]
     pub fn remove(&self, key: &K) {
-        if let Some(update_indexes) = self.before_write {
-            update_indexes(key, None);
-        }
         store::delete(&self.key(key));
     }
 
@@ -321,15 +285,6 @@ pub(crate) fn decode_stored<T: Data>(bytes: &[u8]) -> T {
         assert!(is_whole, "a stored value has repeated keys, which its declared type would drop");
     }
     value
-}
-
-const fn are_equal(mut a: &[u8], mut b: &[u8]) -> bool {
-    while let ([x, rest_of_a @ ..], [y, rest_of_b @ ..]) = (a, b)
-        && *x == *y
-    {
-        (a, b) = (rest_of_a, rest_of_b);
-    }
-    a.is_empty() && b.is_empty()
 }
 
 /// Without a `/` in any name, no two values or maps can share a key.

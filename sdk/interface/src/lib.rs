@@ -8,6 +8,7 @@ mod described;
 mod from_json;
 mod history;
 mod identity;
+mod index;
 mod plan;
 mod route;
 mod schema;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 
 pub use described::{Described, Signature};
 pub use history::{SourceDigests, check_continues};
+pub use index::Index;
 pub use plan::{Move, Obstacle, Plan};
 pub use route::Route;
 pub use schema::{Conversion, RowConversion, Schema, is_in_item, map_item};

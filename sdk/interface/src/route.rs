@@ -63,6 +63,13 @@ impl<'a> Route<'a> {
         obstacles
     }
 
+    /// Whether a key of the cell's store is the state or an entry of one of the new module's indexes.
+    pub fn is_in_an_index(&self, key: &[u8]) -> bool {
+        let name = key.iter().position(|byte| *byte == b'/').map(|end| &key[..end]);
+        let name = name.or(key.strip_suffix(b"_state")).and_then(|name| str::from_utf8(name).ok());
+        name.is_some_and(|name| self.direct.new.has_index(name))
+    }
+
     /// The timers and calls that this stage's handlers must not leave to the new module.
     pub fn misread_messages(&self, stage: usize) -> Vec<(Obstacle<'a>, String)> {
         self.onward[stage].misread_messages().collect()

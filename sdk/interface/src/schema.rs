@@ -10,7 +10,7 @@ use wasmparser::{Parser, Payload};
 
 use crate::declared::Declarations;
 use crate::described::{Described, Signature, Stored};
-use crate::{Handler, Item, SourceDigests, Type, lines_of, without_generation};
+use crate::{Handler, Index, Item, SourceDigests, Type, lines_of, without_generation};
 
 const SECTIONS: [&str; 4] = ["tess.interface", "tess.named", "tess.schema", "tess.declared"];
 /// So that a map's prefix is a valid key.
@@ -36,6 +36,8 @@ pub struct Schema {
     pub(crate) replaces: BTreeMap<String, usize>,
     /// The `upgrade` handlers that its interface describes.
     pub(crate) upgrades: BTreeMap<String, Handler>,
+    /// An SDK before version 18 lists none, so its indexes count as plain items.
+    pub(crate) indexes: BTreeSet<Index>,
     /// An SDK before version 14 gives none.
     pub(crate) declarations: Declarations,
 }
@@ -89,6 +91,10 @@ enum Line {
         #[serde(default)]
         to: Described,
     },
+    Index {
+        name: String,
+        map: Option<String>,
+    },
     Requires {
         name: String,
         after: Option<String>,
@@ -111,7 +117,10 @@ impl Schema {
             handlers: exports.into_iter().map(|name| (name.into(), Signature::default())).collect(),
             ..Self::default()
         };
-        let read = schema.read(&sections).and_then(|()| schema.check_conversions());
+        let read = schema
+            .read(&sections)
+            .and_then(|()| schema.check_conversions())
+            .and_then(|()| schema.check_indexes());
         schema.flaw = read.err().filter(|_| schema.is_complete);
         schema
     }
@@ -167,6 +176,7 @@ impl Schema {
                     });
                     unordered.push((after, Conversion { name, digests, rows }));
                 }
+                Line::Index { name, map } => _ = self.indexes.insert(Index { name, map }),
                 Line::Requires { name, after, digests } => required.push((name, after, digests)),
                 Line::Replaces { name, after, before } => replaced.push((name, after, before)),
             }

@@ -169,10 +169,7 @@ pub(crate) fn expand(Options(stored, place): Options, function: ItemFn) -> syn::
     let body = &function.block;
     let line =
         place.line(&function, quote!(#stored #parameters #body), quote!(#stored.marker()), fields, types);
-    let advice = format!(
-        "this map has indexes, which must be built again after `{name}`. Add `after({name})` to its #[stored(..)]"
-    );
-    Ok(quote!(#function #entry #line const _: () = assert!(#stored.may_be_converted_by(#name), #advice);))
+    Ok(quote!(#function #entry #line))
 }
 
 /// The parameters' patterns, for the digest. They are left out where only one meaning is possible: a lone name, or a name and then `old`.

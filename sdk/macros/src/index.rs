@@ -6,15 +6,14 @@ use proc_macro2::TokenStream as Tokens;
 use quote::{format_ident, quote};
 use syn::ext::IdentExt;
 use syn::parse::{Parse, ParseStream};
-use syn::{Error, Ident, ItemConst, Token, Type, parenthesized, parse_quote};
+use syn::{Error, Ident, ItemConst, Token, Type, parenthesized};
 
 use crate::declared::item_arguments;
+use crate::lines::{in_the_schema, is_for_a_module, is_the_module, item};
 
 #[derive(Default)]
 pub(crate) struct Indexes {
     all: Vec<Index>,
-    /// The map's conversions.
-    after: Vec<String>,
 }
 
 struct Index {
@@ -31,8 +30,8 @@ impl Parse for Indexes {
             word = input.parse()?;
             parenthesized!(list in input);
             if word == "after" {
-                let names = list.parse_terminated(Ident::parse, Token![,])?;
-                indexes.after.extend(names.iter().map(|name| name.unraw().to_string()));
+                // Replicas know a map's conversions, so these names say nothing.
+                list.parse_terminated(Ident::parse, Token![,])?;
             } else if word == "index" || word == "dropped" {
                 let (name, _): (Ident, Token![,]) = (list.parse()?, list.parse()?);
                 let field = |input: ParseStream| {
@@ -42,41 +41,28 @@ impl Parse for Indexes {
                 let fields = list.parse_terminated(field, Token![,])?.into_iter().collect();
                 indexes.all.push(Index { name, fields, is_dropped: word == "dropped" });
             } else {
-                return Err(Error::new_spanned(word, "expected `index`, `dropped` or `after`"));
+                return Err(Error::new_spanned(word, "expected `index` or `dropped`"));
             }
             input.parse::<Option<Token![,]>>()?;
         }
-        indexes.after.sort();
         Ok(indexes)
     }
 }
 
 impl Indexes {
-    /// Has the map update its indexes, and returns their declarations.
-    pub(crate) fn attach_to(&self, constant: &mut ItemConst) -> syn::Result<Tokens> {
+    pub(crate) fn declare(&self, constant: &ItemConst) -> syn::Result<Tokens> {
         if self.all.is_empty() {
             return Ok(quote!());
         }
         let [key, value] = item_arguments(&constant.ty)[..] else {
             return Err(Error::new_spanned(&constant.ty, "only a `Map<K, V>` can have an index"));
         };
-        let (names, after, map) = (self.all.iter().map(|it| &it.name), &self.after, &constant.expr);
-        let declarations =
-            self.all.iter().map(|index| index.declare(constant, [key, value], after)).collect();
-        *constant.expr = parse_quote! {
-            <::tess_cell::Map<#key, #value>>::indexed(#map, |__key, __new| { #(#names.update(__key, __new);)* }, &[#(#after),*])
-        };
-        Ok(declarations)
+        Ok(self.all.iter().map(|index| index.declare(constant, [key, value])).collect())
     }
 }
 
 impl Index {
-    fn declare(
-        &self,
-        ItemConst { vis, ident: map, .. }: &ItemConst,
-        [key, value]: [&Type; 2],
-        after: &[String],
-    ) -> Tokens {
+    fn declare(&self, ItemConst { vis, ident: map, .. }: &ItemConst, [key, value]: [&Type; 2]) -> Tokens {
         let (constant, name) = (&self.name, self.name.to_string().to_lowercase());
         let capitalized = |word: &str| {
             String::from_iter(word.chars().take(1).flat_map(char::to_uppercase).chain(word.chars().skip(1)))
@@ -84,7 +70,8 @@ impl Index {
         let entry =
             format_ident!("{}", String::from_iter(name.split('_').map(capitalized)), span = constant.span());
         let (entries, state) = (format_ident!("{constant}_ENTRIES"), format_ident!("{constant}_STATE"));
-        let (state_name, timer) = (format!("{name}_state"), format_ident!("build_{name}"));
+        let state_name = format!("{name}_state");
+        let [begin, pace, step] = ["", "_pace", "_step"].map(|part| format_ident!("build_{name}{part}"));
         let member = |(field, _): &(Ident, Type)| match field == "self" {
             true => (format_ident!("value"), quote!(__value)),
             false => (field.clone(), quote!(__value.#field)),
@@ -95,7 +82,10 @@ impl Index {
             true => quote!(None),
             false => quote!(Some(|key, __value| #entry { #(#fields: #sources,)* key })),
         };
-        let after = String::from_iter(after.iter().map(|name| format!(" {name}")));
+        let indexed = if self.is_dropped { quote!("") } else { quote!(#map.name()) };
+        let line = item("index", &name, quote!(("map", #indexed), ("used_if", #map.marker())), quote!(&[]));
+        let line = in_the_schema(is_for_a_module(), &line);
+        let hook = (is_the_module() && !self.is_dropped).then(|| write_hook(constant));
         quote! {
             #[doc = concat!("An entry of the index `", #name, "`.")]
             #[::tess_cell::data(key)]
@@ -109,13 +99,43 @@ impl Index {
 
             #[allow(missing_docs)]
             #vis const #constant: ::tess_cell::Index<#entry, #key, #value> = ::tess_cell::Index {
-                entries: #entries, state: #state, map: #map, entry_of: #entry_of, after: #after, set_timer: #timer::at,
+                entries: #entries, state: #state, map: #map, entry_of: #entry_of, set_step: #step::at, set_pace: #pace::at,
             };
 
+            #line
+            #hook
+
             #[::tess_cell::timer]
-            fn #timer() {
-                #constant.step();
+            fn #begin() {
+                #constant.begin();
+            }
+
+            #[::tess_cell::timer]
+            fn #pace(pace: ::tess_cell::Pace) {
+                #constant.pace(pace);
+            }
+
+            #[::tess_cell::timer]
+            fn #step(rows: u32) {
+                #constant.step(rows);
             }
         }
+    }
+}
+
+/// Shows the index every write, whichever crate or constant makes it. No macro sees all of a module, so the linker makes the list.
+fn write_hook(index: &Ident) -> Tokens {
+    quote! {
+        #[allow(unsafe_code)]
+        const _: () = {
+            static __HOOK: ::tess_cell::expansion::WriteHook =
+                ::tess_cell::expansion::WriteHook::new(|__place, __new| #index.before_write(__place, __new));
+            extern "C" fn __register() {
+                __HOOK.register();
+            }
+            #[used]
+            #[unsafe(link_section = ".init_array")]
+            static __CONSTRUCTOR: extern "C" fn() = __register;
+        };
     }
 }

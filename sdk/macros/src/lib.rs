@@ -99,7 +99,7 @@ pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
 ///
 /// A map takes any number of indexes, as in `#[stored(index(BY_CITY, city: String, day: u32))]`. That declares the `Index` `BY_CITY` and the
 /// type of its entries, `ByCity { city, day, key }`. `self: u64` stands for the whole value, in a field named `value`. To remove one, write
-/// `dropped` for `index`. `after(..)` must name the map's conversions.
+/// `dropped` for `index`.
 #[proc_macro_attribute]
 pub fn stored(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options, item, |indexes: index::Indexes, constant| stored::expand(constant, &indexes))

@@ -28,7 +28,7 @@ pub(crate) fn expand(mut constant: ItemConst, indexes: &Indexes) -> syn::Result<
         last.ident = Ident::new("declared", last.ident.span());
         call.args.push(parse_quote!(#marker));
     }
-    let indexes = indexes.attach_to(&mut constant)?;
+    let indexes = indexes.declare(&constant)?;
     let ItemConst { ident, ty, .. } = &constant;
     let types = quote!(<#ty as ::tess_cell::expansion::Stored>::TYPES);
     let line = |texts| item(quote!(#ident.kind()), quote!(#ident.name()), texts, types.clone());

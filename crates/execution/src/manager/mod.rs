@@ -10,6 +10,7 @@ mod deployment;
 mod epochs;
 mod families;
 mod import;
+mod indexes;
 mod introductions;
 mod members;
 mod methods;

@@ -76,7 +76,7 @@ impl<'a> Change<'a> {
 }
 
 impl Runner<'_> {
-    /// The cell's inbox, timers and calls in flight are untouched, and so is its store unless a handler runs. That counts in
+    /// The cell's inbox, timers and calls in flight are untouched, and so is its store unless a handler runs or an index is reset. That counts in
     /// `seq`, because a client that reads a cell page by page relies on the store not changing while `seq` stands still.
     pub(super) fn upgrade(
         &mut self,
@@ -210,8 +210,8 @@ impl Runner<'_> {
         let (route, module) = (&change.route, change.task.module);
         let methods = self.method_changes(handle, change);
 
-        let seq =
-            before.seq + u64::from(has_handler || route.stages.iter().any(|it| !it.conversions.is_empty()));
+        let writes = |it: &Plan| !it.conversions.is_empty() || !it.outdated_indexes().is_empty();
+        let seq = before.seq + u64::from(has_handler || route.stages.iter().any(writes));
         self.ctx().row_mut(handle).summary = CellSummary { seq, module };
         let mut upgrading = Upgrading::begin(self, handle, change);
         let answer = upgrading.run(copied, methods.added_bytes(), has_handler).unwrap_or_else(Answer::Failed);

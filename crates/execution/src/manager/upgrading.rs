@@ -18,8 +18,8 @@ use crate::sandbox::{Entry, Host, PAST_ALL_KEYS, gas};
 /// One upgrade under way. Its handlers share one journal, so they are kept or undone together, and one message's gas.
 pub(super) struct Upgrading<'a, 'b> {
     pub(super) runner: &'a mut Runner<'b>,
-    handle: CellHandle,
-    change: &'a Change<'a>,
+    pub(super) handle: CellHandle,
+    pub(super) change: &'a Change<'a>,
     gas: u64,
     /// What the new module's copies of kept conversions have used. They have a message's gas too.
     comparing_gas: u64,
@@ -151,6 +151,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         for (stage, plan) in route.stages.iter().enumerate() {
             let start = self.runner.host().mark();
             self.require_none(route.obstacles(stage, copied))?;
+            self.reset_outdated_indexes(plan)?;
             for map in plan.moves().iter().filter(|it| !copied_items.contains(it.item)) {
                 self.move_rows(map)?;
             }
@@ -184,6 +185,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
             }
             self.require_none(plan.leftovers())?;
         }
+        route.stages.last().map_or(Ok(()), |plan| self.begin_index_builds(plan))?;
         self.runner.host().reserve(history_bytes)?;
         Ok(answer)
     }
@@ -372,7 +374,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
     }
 
     /// The item's first row at or after `from`.
-    fn next_row(&mut self, item: &str, from: &[u8]) -> Result<Option<Row>, Failure> {
+    pub(super) fn next_row(&mut self, item: &str, from: &[u8]) -> Result<Option<Row>, Failure> {
         if item.len() > CELL_KEY_BYTES_MAX {
             return Ok(None);
         }
@@ -410,7 +412,8 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         let answer = self.invoke(module, entry, args, fence)?;
         let is_same = match (&answer, copy) {
             (Answer::Replied(reply), (Answer::Replied(other), effects)) => {
-                *reply == other && effects == self.runner.host().effects(start)
+                let released = self.runner.host().effects(start);
+                *reply == other && self.without_indexes(effects) == self.without_indexes(released)
             }
             (Answer::Replied(_), _) | (_, (Answer::Replied(_), _)) => false,
             _ => true,
@@ -483,7 +486,7 @@ impl<'a, 'b> Upgrading<'a, 'b> {
         }
     }
 
-    fn spend(&mut self, gas: u64) -> Result<(), Failure> {
+    pub(super) fn spend(&mut self, gas: u64) -> Result<(), Failure> {
         let cell = self.runner.ctx().id(self.handle);
         self.runner.ctx().charge(cell.tenant, gas);
         self.gas += gas;

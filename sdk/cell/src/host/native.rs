@@ -29,6 +29,7 @@ only_in_a_cell! {
     fn first(&[u8], &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
     fn last(&[u8], &[u8]) -> Option<(Vec<u8>, Vec<u8>)>;
     fn has_rows(&[u8], &[u8]) -> bool;
+    fn notify_indexes(&[u8], Option<&[u8]>);
     fn put(&[u8], &[u8]);
     fn delete(&[u8]);
     fn send(&[u8]) -> bool;

@@ -5,6 +5,7 @@
 use alloc::vec::Vec;
 use core::alloc::{GlobalAlloc, Layout};
 use core::arch::wasm32;
+use core::cell::Cell;
 use core::fmt::{self, Write};
 use core::{ptr, slice};
 
@@ -46,6 +47,43 @@ pub(crate) fn begin_conversion() {
 pub(crate) fn is_conversion() -> bool {
     // SAFETY: as above.
     unsafe { IS_CONVERSION }
+}
+
+/// An index's place in the list of those that see every write. In a module that has no index, the compiler removes the list.
+pub struct WriteHook {
+    /// Takes the key, and the new value unless the row is being deleted.
+    before_write: fn(&[u8], Option<&[u8]>),
+    next: Cell<Option<&'static Self>>,
+}
+
+// SAFETY: a cell has one thread.
+unsafe impl Sync for WriteHook {}
+
+static mut FIRST_HOOK: Option<&'static WriteHook> = None;
+
+impl WriteHook {
+    pub const fn new(before_write: fn(&[u8], Option<&[u8]>)) -> Self {
+        Self { before_write, next: Cell::new(None) }
+    }
+
+    /// Each index calls this from `.init_array`, which the linker runs before every handler.
+    pub fn register(&'static self) {
+        // SAFETY: a cell has one thread, and its memory is reset after each handler.
+        unsafe {
+            self.next.set(FIRST_HOOK);
+            FIRST_HOOK = Some(self);
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn notify_indexes(key: &[u8], value: Option<&[u8]>) {
+    // SAFETY: as above.
+    let mut next = unsafe { FIRST_HOOK };
+    while let Some(hook) = next {
+        (hook.before_write)(key, value);
+        next = hook.next.get();
+    }
 }
 
 /// A query must end alike in a client and as a call, so it may use only what a client has proof of.

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use tess_cell::{Call, CellId, Map};
 use tess_kit::{Failure, Module, Net, No, Quotas, User};
 
+use crate::kept_modules::release_in;
 use crate::releases::*;
 
 const INDEX: &str = "index(BY_CITY, city: String, day: u8)";
@@ -130,9 +131,7 @@ fn a_build_waits_for_storage_and_goes_on_after_a_row_that_it_cannot_index_has_go
 fn an_index_is_built_again_after_a_conversion_even_one_that_follows_a_write() {
     let conversions = r#"#[upgrade] fn add() { SHOWS.insert(&9_999, &Show { city: "York".into(), day: 3 }); BY_CITY.build() }
         #[convert(SHOWS, after = add)] fn postpone(old: Show) -> Show { Show { day: old.day.wrapping_add(190), ..old } }"#;
-    let unaware = try_build("", &source(INDEX, &[READS, conversions]));
-    assert!(unaware.unwrap_err().contains("Add `after(postpone)`"));
-    let second = shows(&format!("{INDEX}, after(postpone)"), &[READS, BUILDS, conversions]);
+    let second = shows(INDEX, &[READS, conversions]);
     for rows in [0, 500] {
         let (mut net, cell) = filled(&shows(INDEX, &[READS]), rows);
 
@@ -179,4 +178,136 @@ fn an_index_of_whole_values_gives_a_leaderboard_and_lets_its_handler_make_ids() 
     let leaders = net.query(&User::named("ann"), Call::<Vec<(String, u64)>>::new(cell, "leaders", &()));
 
     assert_eq!(leaders, Ok(vec![("c".into(), 7), ("a".into(), 5)]));
+}
+
+/// Bug 4010.
+#[test]
+fn a_raw_write_that_the_index_could_not_follow_fails() {
+    let raw = "#[call] fn put(key: Vec<u8>, value: Vec<u8>) { store::put(&key, &value) }
+        #[call] fn delete(key: Vec<u8>) { store::delete(&key) }";
+    let (mut net, cell) = filled(&shows(INDEX, &[READS, raw]), 500);
+    let show = tess_cell::encode(&Show { city: "York".into(), day: 195 });
+    let (row, entry) = (b"shows/\0\0\0\x01".to_vec(), ENTRIES.key(&("York".into(), 1, 1)));
+    let outcomes = [
+        try_call::<()>(&mut net, cell, "put", (&row, vec![7u8])),
+        try_call(&mut net, cell, "put", ([&row[..], b"x"].concat(), &show)),
+        try_call(&mut net, cell, "put", (b"shows/\0".to_vec(), &show)),
+        try_call(&mut net, cell, "put", (b"by_city_state".to_vec(), vec![0u8])),
+        try_call(&mut net, cell, "delete", entry),
+    ];
+    call(&mut net, cell, "put", (row, &show));
+    call(&mut net, cell, "put", (b"shows_of_old".to_vec(), vec![7u8]));
+
+    for outcome in outcomes {
+        let is_explained = |why: &str| why.contains("the index `by_city`");
+        assert!(
+            matches!(&outcome, Err(No::Failed(Failure::Trapped(why))) if is_explained(why)),
+            "{outcome:?}"
+        );
+    }
+    assert_agrees(&mut net, cell);
+}
+
+/// Bug 4010.
+#[test]
+fn a_librarys_writes_update_the_cells_index_and_its_own_index_is_refused() {
+    let library = |options: &str| {
+        format!(
+            r#"#[data] pub struct Show {{ pub city: String, pub day: u8 }}
+            #[stored({options})] const SHOWS: Map<u32, Show> = Map::new("shows");
+            pub fn add() {{ SHOWS.insert(&9_999, &Show {{ city: "York".into(), day: 195 }}) }}"#
+        )
+    };
+    let adds = "#[call] fn add() { library::add() }";
+    let (mut net, cell) = filled(&with_library(&library(""), &source(INDEX, &[READS, adds])), 500);
+    call(&mut net, cell, "add", ());
+    assert_agrees(&mut net, cell);
+
+    let flaw = |source| tess_interface::Schema::of(&try_build(&library(INDEX), source).unwrap()).flaw;
+    assert!(flaw(adds).unwrap().contains("Declare it in the cell's own crate"));
+    assert_eq!(flaw("#[call] fn show(_show: library::Show) {}"), None);
+}
+
+/// Bug 4053. Each name branches off the one before, so the last ones lie over a thousand levels deep in the store.
+#[test]
+fn names_that_lie_deep_stop_neither_an_upgrade_nor_a_build_nor_a_drop() {
+    let listings = |options: &str, more: &str| {
+        release(&format!(
+            r#"#[stored({options})] const LISTINGS: Map<String, u8> = Map::new("listings");
+            #[call] fn list(name: String) {{ LISTINGS.insert(&name, &0) }} {more}"#
+        ))
+    };
+    let more = format!("{BUILDS} #[query] fn ready() -> bool {{ BY_CITY.is_ready() }}");
+    let (mut net, cell) = start(&listings("", ""));
+    let branches =
+        (0..200).flat_map(|len| "13579bq".chars().map(move |last| format!("{}{last}", "0".repeat(len))));
+    let names = Vec::from_iter(branches);
+    names.iter().for_each(|name| call(&mut net, cell, "list", name));
+
+    net.upgrade(cell, &listings("index(BY_CITY, self: u8)", &more), &()).unwrap();
+    net.advance(Duration::from_secs(5));
+    assert!(is_ready(&mut net, cell));
+    assert_eq!(net.entries(cell, &Map::<(u8, String), ()>::new("by_city")).len(), names.len());
+
+    net.upgrade(cell, &listings("dropped(BY_CITY, self: u8)", &more), &()).unwrap();
+    net.advance(Duration::from_secs(5));
+    net.upgrade(cell, &listings("", ""), &()).unwrap();
+}
+
+/// Bug 4078.
+#[test]
+fn a_cell_skips_a_release_whose_conversion_writes_a_map_that_gains_or_loses_an_index() {
+    let add = r#"#[upgrade] fn add() { SHOWS.insert(&9_999, &Show { city: "York".into(), day: 195 }) }"#;
+    let dropped = INDEX.replace("index", "dropped");
+    for [first, skipped, last] in [["", "", INDEX], [INDEX, INDEX, &dropped], ["", INDEX, ""]] {
+        let more = if last == INDEX { READS } else { "" };
+        let file = in_a_crate("", &source(skipped, &[add]), |folder| {
+            release_in(folder).record().unwrap();
+            let (file, old) = (folder.join("src/lib.rs"), source(skipped, &[add]));
+            let text = std::fs::read_to_string(&file).unwrap().replace(&old, &source(last, &[add, more]));
+            std::fs::write(file, text).unwrap();
+            release_in(folder).to_file()
+        });
+        let (mut net, cell) = filled(&shows(first, &[]), 500);
+
+        net.upgrade(cell, &Module::from_wasm(&file), &()).unwrap();
+        net.advance(Duration::from_secs(5));
+
+        if last == INDEX {
+            assert_agrees(&mut net, cell);
+        } else {
+            assert!(net.entries(cell, &ENTRIES).is_empty());
+        }
+    }
+}
+
+/// Bug 4079.
+#[test]
+fn a_dropped_index_is_emptied_in_an_idle_cell_and_when_storage_is_full() {
+    for (more, storage_bytes) in [("", Quotas::default().storage_bytes), (BUILDS, 1)] {
+        let (mut net, cell) = filled(&shows(INDEX, &[]), 2_000);
+        let dropped = shows(&INDEX.replace("index", "dropped"), &[more]);
+        net.create(&dropped, &());
+        net.set_quotas(1, Quotas { storage_bytes, ..Quotas::default() });
+
+        net.upgrade(cell, &dropped, &()).unwrap();
+        net.advance(Duration::from_secs(5));
+
+        assert!(net.entries(cell, &ENTRIES).is_empty());
+    }
+}
+
+/// Bug 4053.
+#[test]
+fn a_row_that_cannot_be_indexed_fails_no_upgrade_and_the_build_goes_on_once_it_has_gone() {
+    let (mut net, cell) = filled(&shows("", &[]), 500);
+    call(&mut net, cell, "set", (3u32, Some(Show { city: "x".repeat(300), day: 0 })));
+    net.upgrade(cell, &shows(INDEX, &[READS, BUILDS]), &()).unwrap();
+    net.advance(Duration::from_secs(600));
+    assert!(!is_ready(&mut net, cell));
+
+    call(&mut net, cell, "set", (3u32, None::<Show>));
+    net.advance(Duration::from_secs(61));
+
+    assert_agrees(&mut net, cell);
 }

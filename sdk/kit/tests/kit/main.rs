@@ -6,6 +6,7 @@ mod cryptography;
 mod declaration_pairs;
 mod declarations;
 mod guards;
+mod index_stories;
 mod indexes;
 mod kept_modules;
 mod keys;
