@@ -1523,6 +1523,7 @@ Nobody else has read these yet.
 | Test | Change | Why |
 |---|---|---|
 | `a_pending_call_outlasts_a_restart…` | After an absence of 95 s it expects 504, where it expected 202. It first shows 202 after 95 s with the bridge running, and across a short restart | That 202 was [bug 835](bugs/bug-835-pending-call-given-up.md): the bridge cannot tell this call from one that has ended |
+| `a_deleted_cell_leaves_only_its_number…` | It also expects the tenant's lineage row | A tenant's first named cell writes that, for [bug 4015](bugs/bug-4015-an-older-bridge-charged-twice.md) |
 | `after_a_restore_the_bridge_calls_again…` | The bridge is started with `--lost-calls discard` after the restore | Going on unasked was [bug 4023](bugs/bug-4023-a-lost-order-could-only-be-paid-again.md) |
 
 ## Clients and queries, in version 18

@@ -69,6 +69,8 @@ fn a_deleted_cell_leaves_only_its_number_and_its_names_count_and_gives_back_all_
     }
 
     expected.push(catalog::deleted_name(SHOP, &CellName::Plain("x".into()).digest()));
+    // The tenant's first named cell has left this, for bridges.
+    expected.push(tess_protocol::import::Lineage::key(SHOP).into());
     expected.sort();
     assert_eq!(all_keys(&mut net, 0), expected);
     let after = usage(&mut net, 0);
