@@ -39,7 +39,7 @@ A new family of the same name would count from 1 there again, so a family with s
 | Fail requests until the operator speaks | A call that is resent after the restore would get a lasting failure, and one that is signed anew pays under another id |
 | **Blocks say how long their maker's disk has followed the chain. While no maker vouches for it, requests for unknown names wait for `tess realign`** | Chosen |
 
-The height, and not a flag, lets the state keep one number in place of a table of disks. A single new disk, or a liar, holds requests only until the next block of another maker.
+The height, and not a flag, lets the state keep one number in place of a table of disks. A single new disk, or a liar, holds requests only until other makers have vouched. At first one was enough, which was unsound both ways ([bug 4046](bugs/bug-4046-wipes-in-turn-raised-a-suspicion.md)).
 The requests wait in the line that already keeps a cell's messages in order. Each block is 8 bytes longer.
 
 **Cost.** A network of one subnet must now run `tess realign` after a restore too. That is the price of "never": that subnet cannot know that it is still the only one. [SECURITY.md](../SECURITY.md#limits) says which ways of going back are not noticed.
