@@ -23,3 +23,5 @@ Rule `orders.same-tenant`: the delegate's admission of a new tenant is stamped, 
 
 **Cost.** A row of 16 bytes for each cell, which the 128 bytes that a cell counts for now cover. Two new kinds of task, and one of stamp. An order that is proposed before its tenant has been admitted must be proposed again.
 The rule for tenants trusts the subnet's clock not to go back across the restore.
+
+Our first version refused an `admit` too. `an_order_that_admits_a_tenant_overrides_no_later_quota` failed on its words, and showed that it would have dropped the quotas which the delegate had left alone. An admission names its tenant's key, so it is exempt.

@@ -11,6 +11,7 @@
 //!
 //! **`orders.same-tenant`.** A restore frees the numbers of the tenants that it loses. So an order does nothing
 //! to a tenant that the delegate admitted after the order's date, by the clock of the subnet that admitted it.
+//! An admission is exempt, with the tasks that follow it, since it names the tenant's key and fails on another.
 
 use tess_protocol::directory::Task;
 use tess_protocol::introduction::{ADMISSION_WAITS, Arrival};
@@ -61,7 +62,7 @@ impl Runner<'_> {
         delegates: Delegates,
         perform: impl Fn(&mut Self, Task) -> Result<Answer, Failure>,
     ) -> Result<(), String> {
-        let (mut outcome, mut awaited) = (Ok(()), Vec::new());
+        let (mut outcome, mut awaited, mut named) = (Ok(()), Vec::new(), Vec::new());
         for mut task in tasks {
             let (id, mut later) = (task.subject().unwrap_or(group), task.settings());
             if matches!(task, Task::Admit(_)) && self.ctx().router().account(id).is_none() {
@@ -70,7 +71,9 @@ impl Runner<'_> {
             if awaited.contains(&id) {
                 continue;
             }
-            if task.subject().is_some() {
+            if matches!(task, Task::Admit(_)) {
+                named.push(id);
+            } else if task.subject().is_some() && !named.contains(&id) {
                 self.check_same_tenant(id, date)?;
             }
             if task == Task::Resume(id) && self.later_arrival(id, date).is_some_and(|it| it.is_suspended) {

@@ -102,6 +102,13 @@ fn a_lost_order_changes_no_tenant_that_has_taken_its_tenants_number() {
         everywhere(Task::SetQuotas(cut)),
         everywhere(Task::LimitModules(LimitModules { id: RIVAL, modules: 1 })),
         everywhere(Task::Suspend(Suspend { id: RIVAL, grace_gas: 0 })),
+        Action::Manage {
+            only_on: None,
+            tasks: vec![
+                Task::Admit(admit(RIVAL, ALICE)),
+                Task::LimitModules(LimitModules { id: RIVAL, modules: 2 }),
+            ],
+        },
         Action::Recover { tenant: RIVAL, owner: key(7).public() },
     ];
     let rows = backup(&mut net, 0);
@@ -115,8 +122,9 @@ fn a_lost_order_changes_no_tenant_that_has_taken_its_tenants_number() {
     let before = net.record(0, RIVAL).unwrap();
 
     for (order, _) in lost {
-        assert!(net.give_again(&order).unwrap().contains("admitted after the order was proposed"));
+        let why = net.give_again(&order).unwrap();
+        assert!(why.contains("admitted after the order was proposed") || why.contains("owner"), "{why}");
     }
 
-    assert_eq!(net.record(0, RIVAL).unwrap(), introduction::TenantRecord { governors_orders: 4, ..before });
+    assert_eq!(net.record(0, RIVAL).unwrap(), introduction::TenantRecord { governors_orders: 5, ..before });
 }

@@ -73,7 +73,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     };
     // A container's volume has other paths on its host. The new shares would be saved where the node never looks.
     ensure!(
-        share.is_none() || DataFolder::exists(&config.data)?,
+        share.is_none() || !folder.shares()?.is_empty() || DataFolder::exists(&config.data)?,
         "nothing was changed: {} is no node's data folder, so the node may not see this key folder either. Run this where the node \
          runs, with its volumes",
         config.data.display()
