@@ -1580,3 +1580,14 @@ Nobody else has read these yet.
 | Test | Change | Verdict |
 |---|---|---|
 | `an_index_is_built_again_after_a_conversion…` | It no longer expects the compiler to ask for `after(..)`, [which has no effect now](bugs/bug-4011-an-index-stayed-ready-after-a-conversion.md). Its second release has neither that nor `on_every_upgrade` | Stricter, by its author's reading. Nobody else has checked it |
+
+## Beside the limits of disks, files and gateways
+
+Nobody else has read these yet. None is a fault test.
+
+| Test | Change |
+|---|---|
+| `paced_calls_that_version_7_left_go_on_and_leave_nothing_behind` | It cuts the ledger's new last field off too (bug 1000) |
+| The two tests of a gateway's sizes | Nine threads have 17,091 places for 17,096, by rounding. Two rows that asserted a gateway with fewer places than it was given are gone, since it now does not start (bug 4081) |
+| `ordinary_http2_connections_use_the_buffers_of_every_worker` | Its settings now give three workers, where they gave four |
+| `leaves_keep_their_bytes_while_laps_gather_them_at_the_start` | It keeps its lengths of up to 8 KiB, under another name. Larger ones have a test of their own |

@@ -146,3 +146,8 @@ The last row tested a wrong guess: that the cleaner takes back the pages in whic
 - The allocator's pages for blocks of 4 to 64 KiB hold 44 to 100 MiB in every node, for 1 to 20 that are live.
 - **Records for a call rise as the nonces outgrow the cache.** The index and the unsaved paths leave it little, and about half of what nodes take is slots. One slot for a path within a twig would give much of that to rows.
 - Bytes written rise with the nonces too, so the line Age's bound on them is missed.
+
+## ThreadSanitizer
+
+We built the state's tests with it, but without an instrumented standard library, whose sources we could not get. It then cannot see a contended `Mutex`, and gave thousands of reports. The commonest were of data that a lock guards, such as the test disk's files.
+We did not read them all, so that run shows nothing. Miri was not to be had either.
