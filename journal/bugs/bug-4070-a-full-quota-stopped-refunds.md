@@ -4,10 +4,10 @@
 
 **Cause.** Orders set room aside only for admissions, and all else shared 128 KiB. A `restore` frees more of that than it needs, and passkeys took the rest.
 
-**Fix.** Each ticket adds the room for its own refund, which stays afterwards for the rows that a refund leaves. That also ends what was left of bug 2270 for new tickets. A new passkey and a sign-in first refill the reserve, as a join does.
+**Fix.** Each ticket adds the room for its own refund, which stays afterwards for the rows that a refund leaves. That also ends what was left of bug 2270 for new tickets. A new passkey first refills the reserve, as a join does. A sign-in may borrow from it until it lacks 64 KiB, since that voids a lost device's codes, and then refills it too. Buyers could drain any more.
 With the other alignment of the padding, an old test showed that an unclear charge's row was counted four bytes short.
 
-**Tests.** `a_full_store_takes_a_return_of_every_ticket_and_the_organisers_calls_after_them`, `passkeys_cannot_take_the_room_that_the_organisers_calls_free`, and `a_cancellation_over_the_quota_outlasts_a_rejection_of_every_refund`.
+**Tests.** `a_full_store_takes_a_return_of_every_ticket_and_the_organisers_calls_after_them`, `passkeys_cannot_take_the_room_that_the_organisers_calls_free`, `a_full_store_takes_some_sign_ins_and_still_the_organisers_calls`, and `a_cancellation_over_the_quota_outlasts_a_rejection_of_every_refund`.
 
 **Cost.** About 210 bytes for each ticket that is ordered, which is 105 MB for the largest venue.
 

@@ -80,7 +80,7 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
     account.recent_sign_ins_us.retain(|time_us| now_us - time_us < HOUR_US);
     require(account.recent_sign_ins_us.len() < SIGN_INS_AN_HOUR, Refusal::TooManySignIns)?;
     account.recent_sign_ins_us.push(now_us);
-    reserve::refill();
+    reserve::lend_for_sign_in();
     change_passkeys(buyer, |passkeys, site| passkeys.sign_in(site, session, &approval))?;
     hand_over(buyer, account, session)
 }

@@ -11,6 +11,10 @@ pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 const ADMISSION_BYTES: u32 = 60;
 /// It holds a gate or an account's new holder, the padding for its nonce, and the organiser's nonce.
 pub(crate) const NEW_KEY_BYTES: u32 = 512;
+/// It holds an account's new holder, and the padding for its nonce.
+const SIGN_IN_BYTES: u32 = 192;
+/// Sign-ins take nothing from a reserve that lacks this much.
+const LENT_BYTES_MAX: u32 = SWEEP_BYTES / 2;
 /// What a key's nonce takes of its tenant's storage.
 pub(crate) const NONCE_BYTES: u32 = 64;
 /// What one call's gas allows.
@@ -63,6 +67,16 @@ pub(crate) fn release_for_nonce(key: &PublicKey) -> bool {
 pub(crate) fn refill() {
     if let Some(reserve) = RESERVE.get().filter(|it| it.held < it.wanted) {
         reserve.add(REFILL_BYTES_MAX);
+    }
+}
+
+/// A sign-in voids a lost device's codes, so it should work in a full store. But buyers can make many, so they get only so much.
+pub(crate) fn lend_for_sign_in() {
+    match RESERVE.get() {
+        Some(reserve) if reserve.wanted.saturating_sub(reserve.held) < LENT_BYTES_MAX => {
+            take_out(SIGN_IN_BYTES)
+        }
+        _ => refill(),
     }
 }
 

@@ -1,15 +1,15 @@
 //! Payments under a quota that is full, or that the operator has lowered below what is stored.
 
 use gatehouse_event::Refusal;
-use gatehouse_event::accounts::{add_passkey, restore};
+use gatehouse_event::accounts::{add_passkey, restore, sign_in};
 use gatehouse_event::gates::{admit, set_gate};
 use gatehouse_event::orders::{CHARGES, UNCLEAR_CHARGES, charged};
 use gatehouse_event::refunds::{cancel, refund};
 use gatehouse_event::reserve::RESERVE;
 use gatehouse_event::terms::amend;
 use gatehouse_event::venue::Layout;
-use tess_cell::passkey::Passkey;
-use tess_kit::{Quotas, User};
+use tess_cell::passkey::{Action, Passkey};
+use tess_kit::{Authenticator, Quotas, User};
 
 use crate::festival::{FIELD, Festival, HOUR, buyer, code, office, refused};
 
@@ -136,4 +136,29 @@ fn a_cancellation_over_the_quota_outlasts_a_rejection_of_every_refund() {
         let answered = (0..3).map(|_| (festival.net.advance(HOUR), festival.answer_refunds(status)).1);
         assert_eq!(answered.sum::<u64>(), paid);
     }
+}
+
+/// Bug 870. It voids the codes of a device that is lost.
+#[test]
+fn a_full_store_takes_some_sign_ins_and_still_the_organisers_calls() {
+    let (mut festival, phone) = (Festival::on_sale(1), Authenticator::default());
+    let cell = festival.cell;
+    festival.order(0, FIELD, &[None]).unwrap();
+    festival.answer_charges(200);
+    festival.net.call(&buyer(0), add_passkey::call(cell, &phone.passkey(), &None)).unwrap();
+    exceed_quota_by(&mut festival, 100_000);
+    let Festival { mut net, terms, .. } = festival;
+
+    let signs_in = |number: &u32| {
+        net.advance(HOUR);
+        let session = User::named(&format!("session {number}")).key();
+        let approval =
+            phone.approve(&terms.site, cell.tenant, &Action::SignIn(session), net.time_us() + 1_000);
+        net.call(&office(), sign_in::call(cell, &0, &session, &approval)).is_ok()
+    };
+    let count = (0..1_000).take_while(signs_in).count();
+
+    assert!((300..400).contains(&count), "{count}");
+    net.call(&User::owner(), restore::call(cell, &0, &[7; 32])).unwrap();
+    net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
 }
