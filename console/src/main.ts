@@ -3,7 +3,7 @@ import { render } from "lit-html";
 import { isAdded } from "./directory.ts";
 import { Gateway } from "./gateway.ts";
 import { inspect } from "./inspect.ts";
-import { page, type Known } from "./page.ts";
+import { page, reachesNothing, type Known } from "./page.ts";
 import { Subnet } from "./subnet.ts";
 
 const REFRESH_MS = 1000;
@@ -18,7 +18,18 @@ const subnets = network.subnets.map(({ members }, index) => new Subnet(index, me
 const gateways = (network.gateways ?? []).map((address) => new Gateway(address));
 const known: Known = { networkId: network.id, subnets, gateways, chosen: subnets[0] };
 const sleep = (ms: number) => new Promise((wake) => setTimeout(wake, ms));
-const draw = () => render(page(known), document.body);
+let wasCutOff = false;
+
+function draw(): void {
+  const isCutOff = reachesNothing(known);
+  // Whatever has not been asked again yet is not known to be down.
+  if (wasCutOff && !isCutOff) {
+    for (const subnet of subnets) subnet.forgetSilence();
+    for (const gateway of gateways) if (gateway.health === "down") gateway.health = "unknown";
+  }
+  wasCutOff = isCutOff;
+  render(page(known), document.body);
+}
 
 /** The address is `#SUBNET` or `#SUBNET.TENANT.NUMBER`. */
 async function follow(): Promise<void> {

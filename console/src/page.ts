@@ -30,11 +30,17 @@ function count(value: number | undefined): string {
   return value === undefined ? "–" : Math.round(value).toLocaleString("en");
 }
 
-export function page({ networkId, subnets, gateways, chosen, cell }: Known): TemplateResult {
-  // With nothing to compare, silence may as well be this browser's.
-  const isCutOff =
+/** With nothing to compare, silence may as well be this browser's. */
+export function reachesNothing({ subnets, gateways }: Known): boolean {
+  return (
     subnets.every(({ nodes }) => nodes.every(({ status }) => status === null)) &&
-    gateways.every(({ health }) => health === "down");
+    gateways.every(({ health }) => health === "down")
+  );
+}
+
+export function page(known: Known): TemplateResult {
+  const { networkId, subnets, gateways, chosen, cell } = known;
+  const isCutOff = reachesNothing(known);
   const healthIn = (subnet: Subnet) => (node: Node) => (isCutOff ? "unknown" : subnet.health(node));
   return html`
     <header>
@@ -49,7 +55,9 @@ export function page({ networkId, subnets, gateways, chosen, cell }: Known): Tem
         ${figure(chosen, "reads", "reads a second")} ${figure(chosen, "blocks", "blocks a second")}
       </div>
       ${nodes(chosen, healthIn(chosen))} ${rounds(chosen)}
-      <div class="stack">${busiest(chosen)} ${streams(chosen, subnets)} ${gatewayList(gateways)}</div>
+      <div class="stack">
+        ${busiest(chosen)} ${streams(chosen, subnets)} ${gatewayList(gateways, isCutOff)}
+      </div>
       ${members(chosen)} ${inspector(cell)}
     </main>
     <footer>
@@ -159,11 +167,12 @@ function changeUnderWay(subnet: Subnet): string {
   return `Order ${order.epoch} ${change}. ${next}.`;
 }
 
-function gatewayList(gateways: Gateway[]): TemplateResult | typeof nothing {
-  const row = ({ address, health }: Gateway, i: number) =>
+function gatewayList(gateways: Gateway[], isCutOff: boolean): TemplateResult | typeof nothing {
+  const healthOf = ({ health }: Gateway) => (isCutOff ? "unknown" : health);
+  const row = (gateway: Gateway, i: number) =>
     html`<tr id="gateway-${i}">
-      <th scope="row">${address}</th>
-      <td class="health" data-health=${health}>${health}</td>
+      <th scope="row">${gateway.address}</th>
+      <td class="health" data-health=${healthOf(gateway)}>${healthOf(gateway)}</td>
     </tr>`;
   if (!gateways.length) return nothing;
   return html`<section id="gateways">

@@ -120,6 +120,12 @@ export class Subnet {
       this.#advanced = { height, atMs: performance.now(), hasRisen: this.#advanced.height > 0 };
   }
 
+  /** For when the silence may have been this browser's. */
+  forgetSilence(): void {
+    for (const node of this.nodes) node.status ??= undefined;
+    this.#advanced = { ...this.#advanced, atMs: performance.now(), hasRisen: false };
+  }
+
   /** The first height that the page hears is no progress. */
   get progress(): "unknown" | "stalled" | "finalizing" {
     if (performance.now() - this.#advanced.atMs > STALLED_AFTER_MS) return "stalled";

@@ -4,7 +4,7 @@ import { rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { promisify } from "node:util";
-import { BINARIES, Festival } from "./festival.ts";
+import { BINARIES, Festival, signal } from "./festival.ts";
 
 const festival = new Festival();
 before(() => festival.open());
@@ -32,6 +32,29 @@ test("the console says that a subnet is finalizing only once it has seen that", 
   const card = page.locator('a[href="#0"]');
   assert.doesNotMatch(await card.innerText(), /finalizing/);
   await page.unrouteAll();
+  await card.getByText("finalizing").waitFor();
+});
+
+// Bug 4087.
+test("a console whose browser is offline for a while blames no node, gateway or subnet, then or afterwards", async () => {
+  const page = await festival.visit("console/");
+  const card = page.locator('a[href="#0"]');
+  await card.getByText("finalizing").waitFor();
+  // The nodes' answers are held back, so that a gateway's is the first to come.
+  const isBack = signal();
+  await page.context().setOffline(true);
+  await page.getByText("This browser can reach nothing").waitFor();
+  await page.waitForTimeout(7_000);
+  assert.doesNotMatch(await page.innerText("body"), /stalled|\sdown\s/);
+  await page.route("**/v1/status", (route) => isBack.promise.then(() => route.continue()));
+  await page.evaluate(`void (window.firstWords = new Promise((resolve) => new MutationObserver(() => {
+    if (!document.body.innerText.includes("can reach nothing")) resolve(document.body.innerText);
+  }).observe(document.body, { subtree: true, childList: true })))`);
+
+  await page.context().setOffline(false);
+
+  assert.doesNotMatch(await page.evaluate<string>("window.firstWords"), /stalled|\sdown\s/);
+  isBack.give();
   await card.getByText("finalizing").waitFor();
 });
 
