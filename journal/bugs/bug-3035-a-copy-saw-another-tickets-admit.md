@@ -20,4 +20,4 @@ That still saw the ticket's own "Admit" for what remained of its 3 s. The camera
 
 A code that is lowered while its verdict is awaited keeps its one "Admit". A shorter gap is taken for a frame that could not be read, so two phones that are swapped within it still look like one.
 
-**Tests.** The last three of `turnstile.test.ts`.
+**Tests.** The last three of `turnstile.test.ts`, and in Chromium "a copy that the camera sees straight after its original…".

@@ -187,6 +187,25 @@ test("a page whose script is lost says so, and one whose style sheet is lost ask
   assert.equal(await page.locator("#loading").count(), 0);
 });
 
+// Bug 3035.
+test("a copy that the camera sees straight after its original is not shown an admission", async () => {
+  const [{ ann }, gate] = [
+    await joined("6014"),
+    await new GatePage(organiser, errors).open(browser, "/gate"),
+  ];
+  await gate.become("South");
+  for (const button of [/^Field/, /^Pay/]) await ann.press(button);
+  const picture = await ann.qrCode(0);
+  assert.match(await gate.check(picture), /Admit/);
+  await gate.page.evaluate(`(async () => {
+    for (let frame = 0; frame < 8; frame++)
+      await new Promise((next) => document.querySelector("video").requestVideoFrameCallback(next));
+  })()`);
+
+  // A busy machine may take so long that the copy is scanned anew.
+  assert.match(await gate.check(picture), /Scanned already|Already used/);
+});
+
 // Bug 4056. A height that the chain is far below is all that a restore leaves in a browser.
 test("after a restore, a page and a gate say so and go on with their keys", async () => {
   const [{ ann }, gate] = [
