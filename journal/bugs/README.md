@@ -804,6 +804,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4421 | [a top-up that an earlier page had left could run twice](bug-4421-a-left-top-up-could-run-twice.md) |
 | 4422 | [a phone that had slept kept its old countdown](bug-4422-a-sleeping-phone-kept-its-countdown.md) |
 | 4423 | [a storefront buyer without a code or a passkey loses the account](bug-4423-a-deleted-key-without-a-code.md) (open) |
+| 4424 | [a gate's name got quotes, so `remove-gate` did not find it](bug-4424-a-gates-name-got-quotes.md) |
 | 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) (open) |
 | 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) (open) |
 | 4220 | [a bridge gave one tenant's verdict to another's request](bug-4220-another-tenants-verdict.md) |

@@ -83,7 +83,7 @@ program
   .command("add-gate <DEVICE> <NAME>")
   .description("let a device admit tickets. Its gate page shows DEVICE")
   .action((device: string, name: string) =>
-    call(`That device is now the gate ${name}.`, "set_gate", deviceKey(device), name),
+    setGate(`That device is now the gate ${name}.`, deviceKey(device), name),
   );
 
 program
@@ -94,7 +94,7 @@ program
     const named = gates.filter(([, it]) => it === name);
     if (!named.length)
       throw new Error(`no gate has that name. The gates are ${JSON.stringify(gates.map(([, it]) => it))}`);
-    for (const [key] of named) await call(`Device ${key} is a gate no longer.`, "set_gate", key, null);
+    for (const [key] of named) await setGate(`Device ${key} is a gate no longer.`, key, null);
   });
 
 program
@@ -174,6 +174,12 @@ program
 async function call(done: string, method: string, ...args: unknown[]): Promise<void> {
   const outcome = await tess.call<Refusal>(event.terms.id, method, ...args);
   if (outcome.verdict === "refused") throw new Error(explain(outcome.value));
+  console.log(done);
+}
+
+async function setGate(done: string, device: string, name: string | null): Promise<void> {
+  const refusal = await tess.setGate(event.terms.id, device, name);
+  if (refusal) throw new Error(explain(refusal));
   console.log(done);
 }
 

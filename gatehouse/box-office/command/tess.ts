@@ -3,8 +3,9 @@
 import { execFile } from "node:child_process";
 import { existsSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
-import { fromHex, parseCell } from "@tessellate/client";
-import type { Terms } from "../shared/event.ts";
+import { decode, encode, fromHex, parseCell, toHex } from "@tessellate/client";
+import { EventCell } from "../shared/event-cell.ts";
+import type { Refusal, Terms } from "../shared/event.ts";
 import { toJson } from "../shared/json.ts";
 
 export const CELL_PREFIX = "event-";
@@ -124,6 +125,7 @@ export class Tess {
     return { ...listed, terms };
   }
 
+  /** No argument may be text, since `tess` would keep its quotes. */
   async call<Refusal, Reply = unknown>(
     id: string,
     method: string,
@@ -132,6 +134,21 @@ export class Tess {
     return (
       await this.run<Verdict<Reply, Refusal>>("call", CELL_PREFIX + id, method, ...args.map(toJson))
     ).at(-1)!;
+  }
+
+  /** Resolves with the refusal, if any. The arguments go as bytes, since no word gives `tess` an optional text that reads `null`. */
+  async setGate(id: string, device: string, name: string | null): Promise<Refusal | undefined> {
+    const { args, refusal } = EventCell.flatMap((it) =>
+      it.kind === "call" && it.name === "set_gate" ? [it] : [],
+    )[0];
+    const words = [
+      "call",
+      CELL_PREFIX + id,
+      "set_gate",
+      `--hex=${toHex(encode(args, { key: fromHex(device), name }))}`,
+    ];
+    const { verdict, value } = (await this.run<Verdict<string, string>>(...words)).at(-1)!;
+    return verdict === "refused" ? (decode(refusal, fromHex(value)) as Refusal) : undefined;
   }
 
   async read<T>(id: string, item: string, ...key: unknown[]): Promise<Json<T>> {

@@ -107,6 +107,7 @@ test("the organiser restores an account, erases its details and removes a gate",
   );
 
   await organiser.run("restore", `summer/${number}`, toHex(phone.session.key));
+  await assert.rejects(organiser.run("add-gate", toHex(gate.key), "x".repeat(1000)), /a name is too long/);
   await organiser.run("add-gate", toHex(gate.key), "null");
   await phone.recode(0, 1);
   const admit = () =>
