@@ -92,3 +92,13 @@ test("a frame that could not be read, or a code that is lowered while it waits, 
 
   assert.equal(await show(A), "Admit");
 });
+
+// What is left of bug 3035.
+test("open bug: a copy that replaces its original within 0.4 s sees the original's admission", async (context) => {
+  const { turnstile, show } = openGate(context);
+  assert.equal(await show(A), "Admit");
+
+  turnstile.sawInCamera(undefined);
+
+  assert.equal(await show(A), "Admit", "the bug is gone, so turn this assertion round");
+});
