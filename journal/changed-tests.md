@@ -1564,6 +1564,8 @@ A restored subnet now takes no managing call before `tess realign`.
 | `a_subnet_that_is_restored_from_before_a_family_came…` | `realign` exits with 3 and not 0, and runs again before the member comes back |
 | `no_name_has_two_cells_whichever_subnets…` | It sets no family on a subnet that has yet to be realigned |
 
+A tester read those changes, and found them as strict, but for the older data's `--accept`, which then skipped all learning ([bug 4262](bugs/bug-4262-three-faults-of-the-gate.md)).
+
 Two tests that had been made easier are strict again. A third of the simulator's seeds now have a client that must ask for the time, and an export that falls between two timers' payments has its sums checked after a move.
 
 ## The storefront's unsigned orders

@@ -13,7 +13,8 @@ a removed creator (3600), a family that was deleted (4019), a second restored pe
 |---|---|---|
 | What does a closed manager do with a call? | Fail it | A wiped node or a liar raises the suspicion for some blocks, so deploys would fail at random on a sound subnet |
 | | Make it wait | `realign` is sent by the same key as `admit`, and would wait behind it for ever |
-| | **Wait, and fail after 10 s** | Chosen. A sound subnet shows only a delay, and a restored one says what to do |
+| | Wait, and fail after 10 s | Built first. With rounds of 2 s, a sound subnet of 13 failed 4 calls of 11 after a pause ([4264](bugs/bug-4262-three-faults-of-the-gate.md)) |
+| | **Wait until over f makers have vouched or doubted, and fail if they doubt** | Chosen. It needs no timer. A sound subnet shows only a delay, and a restored one says at once what to do |
 | How do the owners come back? | They submit their lost orders, which pass the gate | The first design. But the thief of a retired key can submit another order of that number first, which parts the chain for good. And an heir who never had the old key cannot call the manager at all |
 | | Take the owners that a peer proves | The delegate could then carry a thief's handovers from a subnet that had missed the true one to a sound subnet |
 | | **The same, if the peer also proves that our owners gave the tenant away** | Chosen. Each handover leaves a hash of the keys that gave it. A recovery is never learnt, since it may have been vetoed here |
@@ -31,7 +32,7 @@ The governors' orders pass the gate, since `realign` needs the delegate and the 
 
 - The first gate also let a request create a member whose name had been deleted here, since that cannot make a second cell. A removed creator could use that. It now waits too, and so does a deletion.
 - A restored subnet answered a peer's `query_tenant` with the owners of its backup, and so would have spread them. That waits too.
-- A managing call did not fail after 10 s if a cell's request was ahead of it in the manager's line, since only a line's first is looked at. `realign` could have waited behind it for ever. An older test on real processes showed that.
+- A managing call did not fail if a cell's request was ahead of it in the manager's line, since only a line's first is looked at. `realign` could have waited behind it for ever. An older test on real processes showed that.
 - Deleting the second of two cells did not mend a name. See [bug 4003](bugs/bug-4003-a-copied-folder-gave-a-name-two-cells.md).
 
 ## The tests

@@ -8,7 +8,7 @@ use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::manager::{ANSWER_REALIGN, Controls, END_RESTORE, LEARN_FAMILY, REALIGN, Realign, Tenant};
 use tess_protocol::restore::{
-    Consulted, Difference, FormerOwners, LEARN_MEMBER, LEARN_OWNERS, Part, SET_CLOSED,
+    Consulted, Difference, LEARN_MEMBER, LEARN_OWNERS, OwnersDigest, Part, SET_CLOSED,
 };
 use tess_protocol::{Height, PassPolicy, Proof, SubnetId, TenantId, Verdict, decode, encode};
 
@@ -85,7 +85,7 @@ impl Manager {
         tenant: TenantId,
         handovers: u32,
     ) -> Result<Receipt, Error> {
-        let proof = self.prove(peer, FormerOwners::keys(tenant, handovers)).await?;
+        let proof = self.prove(peer, OwnersDigest::proven_keys(tenant, handovers)).await?;
         self.call(LEARN_OWNERS, &encode(&(tenant, proof))).await
     }
 
@@ -115,9 +115,14 @@ impl Manager {
         self.call(SET_CLOSED, &encode(&(part, why))).await
     }
 
-    /// Whether the governors have ordered this subnet to do without the peer.
-    pub async fn has_given_up_on(&self, peer: SubnetId) -> Result<bool, Error> {
-        Ok(self.row(Consulted::key(peer)).await? == Some(Consulted::GivenUp))
+    /// Those that the governors have ordered this subnet to do without.
+    pub async fn given_up_peers(&self) -> Result<Vec<SubnetId>, Error> {
+        let rows = self.rows(Consulted::PREFIX.into()).await?;
+        let keys = rows
+            .iter()
+            .filter(|(_, how)| matches!(how, Consulted::GivenUp))
+            .filter_map(|(key, _)| key.last_chunk());
+        Ok(keys.map(|peer| SubnetId(u16::from_be_bytes(*peer))).collect())
     }
 
     /// Rule `restore.gate`. It holds from a restore until [`Manager::end_restore`].

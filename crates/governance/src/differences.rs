@@ -5,7 +5,7 @@ use std::fmt;
 
 use tess_client::SharedSettings;
 use tess_protocol::catalog::{Family, Member};
-use tess_protocol::restore::{Difference, Part};
+use tess_protocol::restore::{Difference, OwnersDigest, Part};
 use tess_protocol::{CellId, SubnetId, TenantId};
 
 /// One subnet's tenants.
@@ -21,7 +21,8 @@ pub struct Finding {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
-    Owners,
+    /// With the peer's.
+    Owners(OwnersDigest),
     Recovery,
     PassPolicy,
     Suspension,
@@ -30,6 +31,22 @@ pub enum Kind {
     /// With the restored subnet's copy and the peer's.
     Family(String, Box<[Option<Family>; 2]>),
     TwoCells(Member, [CellId; 2]),
+}
+
+impl Kind {
+    pub fn name(&self) -> String {
+        match self {
+            Self::Owners(_) => "its owners".into(),
+            Self::Recovery => "its recovery".into(),
+            Self::PassPolicy => "its pass policy".into(),
+            Self::Suspension => "its suspension".into(),
+            Self::Admission(_) => "its admission".into(),
+            Self::Family(name, _) => format!("family {name:?}"),
+            Self::TwoCells(Member { family, name }, _) => {
+                format!("the cell of member {name:?} of family {family:?}")
+            }
+        }
+    }
 }
 
 /// Lists each difference once, with the first peer that has it.
@@ -58,7 +75,10 @@ fn compare_tenant(here: SubnetId, ours: Option<&SharedSettings>, theirs: &Shared
             && theirs.ownership.recoveries() <= ours.ownership.recoveries()
     });
     let settings = [
-        (!have_same_owners(ours, theirs), Kind::Owners),
+        (
+            !have_same_owners(ours, theirs),
+            Kind::Owners(OwnersDigest::of(&theirs.ownership.signers, theirs.delegate)),
+        ),
         (is_recovery_doubtful, Kind::Recovery),
         (ours.pass_policy != theirs.pass_policy, Kind::PassPolicy),
         // The operator may suspend a tenant here while its owners compare their cells.
@@ -82,7 +102,12 @@ pub fn parts_to_close(findings: &[Finding]) -> BTreeMap<Part, Difference> {
     let mut parts = BTreeMap::new();
     for Finding { tenant, kind, .. } in findings {
         let (part, why) = match kind {
-            Kind::Owners => (Part::Owners(*tenant), Difference::Copies),
+            // If the peers disagree, one may have followed a retired key.
+            Kind::Owners(_) if parts.contains_key(&Part::Owners(*tenant)) => {
+                parts.insert(Part::Owners(*tenant), Difference::Copies);
+                continue;
+            }
+            Kind::Owners(theirs) => (Part::Owners(*tenant), Difference::Owners(*theirs)),
             Kind::Recovery => (Part::Recovery(*tenant), Difference::Copies),
             Kind::Family(name, copies) => (Part::Family(*tenant, name.clone()), between(copies)),
             Kind::TwoCells(member, _) => (Part::Family(*tenant, member.family.clone()), Difference::Names),
@@ -105,11 +130,11 @@ impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { tenant, peer, kind } = self;
         match kind {
-            Kind::Owners if *tenant == TenantId::OPERATOR => write!(
+            Kind::Owners(_) if *tenant == TenantId::OPERATOR => write!(
                 f,
                 "Subnet {peer} has other governors. Submit the orders that one of the two subnets has missed."
             ),
-            Kind::Owners => write!(
+            Kind::Owners(_) => write!(
                 f,
                 "Tenant {tenant} has other owners on subnet {peer}, so it cannot be managed here. Its owners must submit the \
                  orders that one of the subnets has missed, or the governors complete its recovery again."
@@ -156,7 +181,7 @@ impl fmt::Display for Finding {
                         f,
                         " The lists differ, so first delete the members that are here, by their ids."
                     ),
-                    Difference::Copies => Ok(()),
+                    _ => Ok(()),
                 }
             }
             Kind::TwoCells(Member { family, name }, [ours, theirs]) => write!(

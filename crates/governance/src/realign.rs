@@ -5,7 +5,6 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow};
-use futures_util::future::try_join_all;
 use tess_client::{Client, Error, Manager, Receipt};
 use tess_protocol::catalog::{CellName, Member};
 use tess_protocol::directory::Ownership;
@@ -37,7 +36,9 @@ impl Realignment<'_> {
     /// dealt with the subnet.
     pub async fn run(&self, on_lined_up: impl Fn(SubnetId, Receipt)) -> Result<Compared, Vec<anyhow::Error>> {
         let Self { session, operator, subnet, backup_height, .. } = *self;
-        self.leave_out_given_up().await.map_err(|error| vec![error])?;
+        let newest = session.pool.newest_certificate(subnet).await.map_err(|error| vec![error.into()])?;
+        operator.see(subnet, newest.header.height);
+        session.leave_out_given_up().await;
         // The lost orders may add a peer, retire a key or call off a recovery.
         let mut errors =
             delegate::on_subnets(session, operator, Some(subnet.0), async |_| Ok(None), |()| {}).await;
@@ -64,22 +65,6 @@ impl Realignment<'_> {
         self.session.pool.manager(self.operator, subnet, TenantId::OPERATOR)
     }
 
-    async fn leave_out_given_up(&self) -> Result<()> {
-        let Self { session, operator, subnet, .. } = *self;
-        operator.see(subnet, session.pool.newest_certificate(subnet).await?.header.height);
-        session.pool.learn_subnets_from(subnet).await?;
-        let (manager, peers) = (self.manager(subnet), Vec::from_iter(session.pool.network().subnet_ids()));
-        let is_given_up = try_join_all(peers.iter().map(|peer| manager.has_given_up_on(*peer))).await?;
-        if is_given_up.contains(&true) {
-            for peer in
-                session.leave_out_silent(|peer| is_given_up.get(usize::from(peer.0)) == Some(&true)).await
-            {
-                session.remark(format!("Subnet {peer} is silent, and the governors have given up on it."));
-            }
-        }
-        Ok(())
-    }
-
     /// No subnet that answers may know of one that was added after the backup, but a later network file has its addresses.
     fn unknown_subnet(&self) -> Option<anyhow::Error> {
         let network = self.session.pool.network();
@@ -96,7 +81,7 @@ impl Realignment<'_> {
     async fn compare_and_open(&self, peers: &BTreeMap<SubnetId, Tenants>) -> Result<Compared> {
         let manager = self.manager(self.subnet);
         let ours = manager.shared_settings().await?;
-        for tenant in ours.keys().filter(|it| !self.accepted.contains(it)) {
+        for tenant in ours.keys() {
             self.learn_owners(*tenant, &ours, peers).await?;
             self.learn_lists(*tenant, &ours, peers).await?;
         }
@@ -107,9 +92,15 @@ impl Realignment<'_> {
                 findings.extend(self.compare_members(*tenant, family, &ours, peers).await?);
             }
         }
-        findings.retain(|it| !self.accepted.contains(&it.tenant));
+        for Finding { tenant, peer, kind } in findings.extract_if(.., |it| self.accepted.contains(&it.tenant))
+        {
+            self.session.remark(format!(
+                "Tenant {tenant} stays open, though it differs from subnet {peer} in {}.",
+                kind.name()
+            ));
+        }
         if let Some(governors) =
-            findings.iter().find(|it| it.tenant == TenantId::OPERATOR && it.kind == Kind::Owners)
+            findings.iter().find(|it| it.tenant == TenantId::OPERATOR && matches!(it.kind, Kind::Owners(_)))
         {
             return Err(anyhow!("{governors} If they are meant to differ, add --accept 0"));
         }

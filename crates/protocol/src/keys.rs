@@ -188,7 +188,7 @@ pub fn width() -> Vec<u8> {
     vec![CHAIN, 17]
 }
 
-/// Rule `restore.suspected`. Present, and empty, while the chain may have been restored from a backup.
+/// Rule `restore.suspected`. Present while the chain may have been restored from a backup. It is 1 once that is certain.
 pub fn suspected_restore() -> Vec<u8> {
     vec![CHAIN, 18]
 }

@@ -225,7 +225,7 @@ pub struct Realign {
     pub peer: SubnetId,
     /// The peer's row under [`crate::keys::realign_answer`] of the restored subnet.
     pub head: Option<crate::Proof>,
-    /// Rule `slices.origins`. If the peer has forgotten whether it took a slice, it has if the slice was made at this height or below.
+    /// Rule `slices.origins`. The peer has taken no slice that was made above this height, and any other that it cannot tell of.
     #[borsh(deserialize_with = "crate::or_default")]
     pub backup_height: Option<crate::Height>,
 }

@@ -8,19 +8,19 @@ use crate::{SubnetId, TenantId, encode};
 
 /// A method of the operator's manager. Takes a [`Part`], and the [`Difference`] for which to close it, or `None` to open it.
 pub const SET_CLOSED: &str = "set_closed";
-/// A method of the operator's manager. Takes a [`TenantId`] and another subnet's [`crate::Proof`] of [`FormerOwners::keys`], and gives
+/// A method of the operator's manager. Takes a [`TenantId`] and another subnet's [`crate::Proof`] of [`OwnersDigest::proven_keys`], and gives
 /// the tenant to the owners that its present ones have handed it to there.
 pub const LEARN_OWNERS: &str = "learn_owners";
 /// A method of the operator's manager. Takes a [`TenantId`], a [`crate::catalog::Member`] and another subnet's [`crate::Proof`] that it
 /// has that member. This subnet then forgets that it has deleted one of that name, and so passes the name on.
 pub const LEARN_MEMBER: &str = "learn_member";
 
-/// The certified words with which a manager ends a call that has waited for a suspicion in vain.
-pub const AWAITS_REALIGN: &str = "this subnet may have been restored from a backup. \
-                                  If it was, its operator must first run `tess realign`";
+/// The certified words with which a manager refuses a call after a restore.
+pub const AWAITS_REALIGN: &str =
+    "this subnet has been restored from a backup, and its operator must first run `tess realign`";
 
 /// The certified words with which `realign` asks for [`crate::manager::Realign::backup_height`].
-pub const FORGOTTEN_RUNS: &str = "the peer no longer knows whether it has taken some of this subnet's messages. \
+pub const NEEDS_BACKUP_HEIGHT: &str = "the peer cannot tell whether it has taken some of this subnet's messages. \
                                   Give `tess realign` the backup's height, which `tess verify` shows, with --backup-height";
 
 /// The certified words for the orders that [`LEARN_OWNERS`] has passed over, if any of them was no handover.
@@ -30,7 +30,7 @@ pub const ORDERS_SKIPPED: &str = "a restore has lost the orders up to this one, 
 /// Something of a tenant's that can be closed by itself.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Part {
-    /// The tenant's manager takes only vetoes and orders, and carries out no order's tasks.
+    /// The tenant's manager takes only vetoes and orders. It carries out no tasks, and only a handover to [`Difference::Owners`].
     Owners(TenantId),
     /// The tenant's recovery cannot be completed.
     Recovery(TenantId),
@@ -45,6 +45,8 @@ pub enum Difference {
     Copies,
     /// A name of the family may lead to two cells, so no request for a member is answered.
     Names,
+    /// The peers have these owners, to whom alone the tenant may be handed over.
+    Owners(OwnersDigest),
 }
 
 impl Part {
@@ -77,21 +79,26 @@ impl Consulted {
     }
 }
 
-/// The keys that have handed a tenant over. Each handover leaves such a row, under the count of those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FormerOwners(Hash);
+/// Stands for a tenant's owners and their delegate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OwnersDigest(Hash);
 
-impl FormerOwners {
+impl OwnersDigest {
     pub fn of(signers: &Signers, delegate: PublicKey) -> Self {
         Self(Hash::of(&encode(&(signers, delegate))))
     }
 
-    pub fn key(tenant: TenantId, handovers: u32) -> Vec<u8> {
+    /// Each handover leaves a row with the keys that gave it, under the count of those before it.
+    pub fn former_key(tenant: TenantId, handovers: u32) -> Vec<u8> {
         [&[DIRECTORY, 22][..], &tenant.0.to_be_bytes(), &handovers.to_be_bytes()].concat()
     }
 
     /// That row, and those of the tenant's present delegate and owners.
-    pub fn keys(tenant: TenantId, handovers: u32) -> [Vec<u8>; 3] {
-        [Self::key(tenant, handovers), crate::keys::tenant(tenant), crate::directory::Ownership::key(tenant)]
+    pub fn proven_keys(tenant: TenantId, handovers: u32) -> [Vec<u8>; 3] {
+        [
+            Self::former_key(tenant, handovers),
+            crate::keys::tenant(tenant),
+            crate::directory::Ownership::key(tenant),
+        ]
     }
 }

@@ -91,8 +91,6 @@ pub const CELL_WAITING_CALLS_MAX: u64 = CELL_CONGESTED_MESSAGES;
 pub const TENANT_WAITING_CALLS_MAX: u64 = TENANT_CONGESTED_MESSAGES;
 /// After this much running time a call waits no longer, since the chains that hold its room may never end.
 pub const WAITING_MAX: Duration = Duration::from_secs(600);
-/// Rule `restore.gate`. A suspicion that a new disk has raised ends within a few blocks, and a restore's only by its operator.
-pub const SUSPICION_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Free turns overdraw by so many calls at once. Past that they are for calls that have waited so long, by when an outage has been found.
 pub const PROMPT_OVERDRAFT_MAX: u64 = 64;
 pub const FREE_TURN_AFTER: Duration = Duration::from_secs(10);

@@ -74,14 +74,24 @@ impl BlockContext {
         if tally.vouching.len() > faults {
             self.end_suspicion();
         } else if before != Some(tally) {
-            self.router.suspects_restore = true;
-            self.state.put(&keys::suspected_restore(), &[]);
+            (self.router.suspects_restore, self.router.knows_restore) = (true, tally.doubting.len() > faults);
+            self.state.put(&keys::suspected_restore(), &[self.router.knows_restore.into()]);
             self.state.write(&keys::restore_tally(), &tally);
         }
     }
 
+    /// The lowest first height that a maker has named in doubting the chain. A liar can lower it, and cannot raise it.
+    pub(crate) fn first_doubted_height(&mut self) -> Option<Height> {
+        Some(self.state.read::<Tally>(&keys::restore_tally())?.fork?.lowest)
+    }
+
     pub fn suspects_restore(&self) -> bool {
         self.router.suspects_restore
+    }
+
+    /// Whether over f makers have doubted, so that only `end_restore` will end the suspicion.
+    pub fn knows_restore(&self) -> bool {
+        self.router.knows_restore
     }
 
     /// From now on, the makers that have doubted so far vouch. Returns whether a restore was suspected.
@@ -97,6 +107,7 @@ impl BlockContext {
     fn end_suspicion(&mut self) -> bool {
         let was_suspected = std::mem::take(&mut self.router.suspects_restore);
         if was_suspected {
+            self.router.knows_restore = false;
             self.state.delete(&keys::suspected_restore());
             self.state.delete(&keys::restore_tally());
         }

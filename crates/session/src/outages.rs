@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use tess_protocol::SubnetId;
+use tess_protocol::{SubnetId, TenantId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::session::Session;
@@ -26,6 +26,28 @@ impl Session {
         let silent = self.pool.network().subnet_ids().filter(|subnet| !heard.contains(subnet));
         self.left_out.replace(silent.filter(|subnet| dispensable(*subnet)).collect());
         self.left_out()
+    }
+
+    /// Rule `restore.compared`. From now on, leaves out the subnets that the governors have given up on, unless they answer.
+    /// A subnet that is slow to say which those are makes none dispensable.
+    pub async fn leave_out_given_up(&self) {
+        let ask = async |subnet| {
+            self.catch_up(subnet).await?;
+            let peers = self.pool.manager(&self.client, subnet, TenantId::OPERATOR).given_up_peers().await?;
+            anyhow::Ok(peers)
+        };
+        let (mut given_up, mut heard, deadline) =
+            (BTreeSet::new(), BTreeSet::new(), Instant::now() + SILENCE_MAX);
+        let mut answers = pin!(self.pool.on_every_subnet(ask));
+        while let Ok(Some((subnet, answer))) = timeout_at(deadline, answers.next()).await {
+            heard.extend(answer.is_ok().then_some(subnet));
+            given_up.extend(answer.into_iter().flatten());
+        }
+        heard.extend(self.left_out());
+        for &subnet in given_up.difference(&heard) {
+            self.remark(format!("Subnet {subnet} is silent, and the governors have given up on it."));
+            self.left_out.borrow_mut().push(subnet);
+        }
     }
 
     pub fn left_out(&self) -> Vec<SubnetId> {

@@ -78,9 +78,7 @@ impl Runner<'_> {
                 _ => false,
             };
         let answer = match &body {
-            Body::Client(_) if is_gated && self.ctx().has_waited_out_suspicion() => {
-                Err(invalid(AWAITS_REALIGN))
-            }
+            Body::Client(_) if is_gated && self.ctx().knows_restore() => Err(invalid(AWAITS_REALIGN)),
             _ if is_gated => {
                 let message = Message { to: self.ctx().id(handle), body, return_stack };
                 self.ctx().take_back(handle);

@@ -19,14 +19,14 @@ use tess_protocol::directory::{Action, Order, Ownership, SIGNERS_MAX, SignedOrde
 use tess_protocol::introduction::Arrival;
 use tess_protocol::manager::{Kept, Tenant};
 use tess_protocol::pause::Paused;
-use tess_protocol::restore::{Consulted, Part};
+use tess_protocol::restore::{Consulted, OwnersDigest, Part};
 use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
 use tess_routing::Answer;
 use tess_routing::layout::Rows;
 use tess_state::State;
 
 use super::invalid;
-use super::restored::require_open;
+use super::restored::{require_awaited_owners, require_open};
 use super::stamps::Delegates;
 use super::upgrade::Mode;
 use crate::runner::Runner;
@@ -71,6 +71,10 @@ impl Runner<'_> {
         let mut ownership = ctx.state.read(&Ownership::key(tenant)).unwrap_or(sole);
         // A batch is valid only if its calls name this network.
         signed.check(call.network(), tenant, &ownership).map_err(|why| invalid(why.to_string()))?;
+
+        if let Action::HandOver { signers, delegate } = &signed.order.action {
+            require_awaited_owners(ctx, tenant, OwnersDigest::of(signers, delegate.unwrap_or(NO_DELEGATE)))?;
+        }
 
         if tenant == TenantId::OPERATOR {
             let bytes = ctx.state.write(&SignedOrder::key(signed.order.number), &signed);

@@ -2,7 +2,7 @@
 //!
 //! **`restore.gate`.** A restored subnet has the keys and settings of its backup, which may have been retired since. So while
 //! a restore is suspected, its managers run only the methods that [`passes_gate`] lists. Any other call waits,
-//! since a new disk also raises the suspicion for some blocks, and fails after 10 s of running time.
+//! since a new disk also raises the suspicion for some blocks, and fails once over f makers have doubted the chain.
 //!
 //! **`restore.compared`.** `end_restore` ends the suspicion once every peer has answered a question of `realign`, or
 //! the governors have given up on it. Only a peer's present delegate can get that answer. On subnet 0 a census
@@ -21,7 +21,7 @@ use tess_protocol::manager::{
     ANSWER_REALIGN, BARRIER, END_RESTORE, LEARN_FAMILY, PEER_HEIGHT, REALIGN, SUSPEND, Tenant, no_such_tenant,
 };
 use tess_protocol::restore::{
-    Consulted, Difference, FormerOwners, LEARN_MEMBER, LEARN_OWNERS, ORDERS_SKIPPED, Part, SET_CLOSED,
+    Consulted, Difference, LEARN_MEMBER, LEARN_OWNERS, ORDERS_SKIPPED, OwnersDigest, Part, SET_CLOSED,
 };
 use tess_protocol::{Failure, Proof, SignedCall, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::{Rows, row_bytes};
@@ -59,6 +59,20 @@ fn gives_no_power(call: &SignedCall) -> bool {
 /// Rule `restore.closed`.
 pub(super) fn require_open(ctx: &mut BlockContext, part: &Part) -> Result<(), Failure> {
     if ctx.state.get(&part.key()).is_some() { Err(is_closed(part)) } else { Ok(()) }
+}
+
+/// Rule `restore.closed`. A retired key could otherwise hand the tenant to a thief before the true handover is submitted again.
+pub(super) fn require_awaited_owners(
+    ctx: &mut BlockContext,
+    id: TenantId,
+    next: OwnersDigest,
+) -> Result<(), Failure> {
+    if ctx.state.read(&Part::Owners(id).key()).is_none_or(|it: Difference| it == Difference::Owners(next)) {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "since a restore, tenant {id} can be handed only to the owners that it has on the other subnets"
+    )))
 }
 
 pub(super) fn is_closed(part: &Part) -> Failure {
@@ -130,8 +144,8 @@ impl Runner<'_> {
         // Every subnet keeps the governors' orders themselves.
         if tenant != TenantId::OPERATOR {
             let ctx = self.ctx();
-            let former = FormerOwners::of(&ownership.signers, ctx.account(tenant).terms.owner);
-            let bytes = ctx.state.write(&FormerOwners::key(tenant, ownership.handovers), &former);
+            let former = OwnersDigest::of(&ownership.signers, ctx.account(tenant).terms.owner);
+            let bytes = ctx.state.write(&OwnersDigest::former_key(tenant, ownership.handovers), &former);
             ctx.charge_row(tenant, bytes);
         }
     }
@@ -142,11 +156,12 @@ impl Runner<'_> {
         let delegate = account.terms.owner;
         let ours = self.ctx().state.read(&Ownership::key(tenant)).unwrap_or(Ownership::sole(delegate));
         let witness = self.check_proof(&proof)?;
-        let rows = FormerOwners::keys(tenant, ours.handovers).map(|key| witness.get(&key).ok().flatten());
+        let rows =
+            OwnersDigest::proven_keys(tenant, ours.handovers).map(|key| witness.get(&key).ok().flatten());
         let successors = || -> Option<(PublicKey, Ownership)> {
             let [former, terms, theirs] = rows;
             let (terms, theirs): (Tenant, Ownership) = (decode(terms?).ok()?, decode(theirs?).ok()?);
-            (decode(former?).ok() == Some(FormerOwners::of(&ours.signers, delegate))
+            (decode(former?).ok() == Some(OwnersDigest::of(&ours.signers, delegate))
                 && theirs.recoveries() == ours.recoveries())
             .then_some((terms.owner, theirs))
         };

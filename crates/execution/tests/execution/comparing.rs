@@ -18,8 +18,9 @@ use crate::hostile::Dice;
 use crate::introductions::{GOVERNORS, admit, everywhere};
 use crate::net::*;
 use crate::placing::{members, placed, restore_all_nodes};
-use crate::restores::{backup, restore};
+use crate::restores::{backup, note, notes, restore};
 
+/// Enough for over f makers to have doubted.
 const GATE_S: u64 = 11;
 
 impl Net {
@@ -44,8 +45,8 @@ impl Net {
         reply
     }
 
-    fn line_up(&mut self, subnet: u16, peer: u16) {
-        let args = |head| Realign { peer: SubnetId(peer), head, backup_height: None };
+    fn line_up(&mut self, subnet: u16, peer: u16, backup_height: Option<Height>) {
+        let args = |head| Realign { peer: SubnetId(peer), head, backup_height };
         let question = self.operate(subnet, REALIGN, &args(None));
         assert!(self.grants_bytes(
             OWNER,
@@ -54,7 +55,12 @@ impl Net {
             &[encode(&subnet), question].concat()
         ));
         let head = self.prove(peer, [keys::realign_answer(SubnetId(subnet))]);
-        self.operate(subnet, REALIGN, &args(Some(head)));
+        let call = self.begin(OWNER, manager(subnet, GOVERNORS), REALIGN, &args(Some(head)));
+        if !self.has_replied(call) {
+            assert_eq!((refusal(self, call), backup_height), (NEEDS_BACKUP_HEIGHT.into(), None));
+            let first_height = self.subnets[usize::from(subnet)].maker_since;
+            self.line_up(subnet, peer, Some(Height(first_height.0 - 1)));
+        }
     }
 
     fn shop_on(&mut self, subnet: u16) -> Tenants {
@@ -75,7 +81,7 @@ impl Net {
 
     fn learn_owners(&mut self, subnet: u16, peer: u16) -> bool {
         let handovers = self.record(subnet, SHOP).map_or(0, |it| it.ownership.handovers);
-        let proof = self.prove(peer, FormerOwners::keys(SHOP, handovers));
+        let proof = self.prove(peer, OwnersDigest::proven_keys(SHOP, handovers));
         self.grants(OWNER, manager(subnet, GOVERNORS), LEARN_OWNERS, &(SHOP, proof))
     }
 
@@ -83,7 +89,7 @@ impl Net {
     pub(crate) fn realign(&mut self, subnet: u16) -> BTreeMap<Part, Difference> {
         let peers = Vec::from_iter((0..self.subnets.len() as u16).filter(|it| *it != subnet));
         for &peer in &peers {
-            self.line_up(subnet, peer);
+            self.line_up(subnet, peer, None);
             self.learn_owners(subnet, peer);
             let family = (Family::key(SHOP, "lot"), self.prove(peer, [Family::key(SHOP, "lot")]));
             self.grants(OWNER, manager(subnet, GOVERNORS), LEARN_FAMILY, &family);
@@ -147,23 +153,24 @@ fn until_it_is_compared_a_restored_subnet_runs_only_the_methods_that_comparing_n
     }
 }
 
+/// Bug 4264. However slow the rounds are.
 #[test]
 fn a_managing_call_waits_out_the_suspicion_that_a_new_disk_raises() {
-    let mut net = Net::of(1);
-    net.subnets[0].maker_since = Height(u64::MAX);
+    let mut net = Net::with_nodes(1, 4);
+    (net.subnets[0].maker, net.subnets[0].maker_since) = (Some(NodeIndex(0)), Height(u64::MAX));
     let call = net.begin(OWNER, manager(0, SHOP), SET_PASS_POLICY, &None::<PassPolicy>);
-    net.wait(5);
+    net.wait(60);
     assert_eq!(net.verdict(call), Verdict::Accepted);
 
-    net.subnets[0].maker_since = Height::GENESIS;
-    net.wait(1);
+    (net.subnets[0].maker, net.subnets[0].maker_since) = (None, Height::GENESIS);
+    net.wait(2);
 
     assert_eq!(net.verdict(call), replied(&()));
 }
 
 #[test]
 fn a_managing_call_ends_though_a_cells_request_waits_before_it() {
-    let mut net = Net::of(1);
+    let mut net = Net::with_nodes(1, 13);
     let [house] = net.probes([0]);
     set_everywhere(&mut net, &family(&[0], &[house]));
     let rows = backup(&mut net, 0);
@@ -183,7 +190,7 @@ fn the_suspicion_ends_only_when_each_peer_has_answered_or_the_governors_have_giv
     let rows = backup(&mut net, 0);
     restore_all_nodes(&mut net, 0, &rows);
     net.cut_off.insert(1);
-    net.line_up(0, 2);
+    net.line_up(0, 2, None);
     let early = net.begin(OWNER, manager(0, GOVERNORS), END_RESTORE, &());
     assert!(refusal(&net, early).contains("subnet 1 has yet to answer"));
 
@@ -238,7 +245,7 @@ fn a_retired_key_can_neither_act_nor_part_the_chain_and_its_successor_needs_no_l
     assert_eq!(net.realign(0), BTreeMap::new());
     net.wait(1);
 
-    assert_eq!(calls.map(|call| refusal(&net, call)), ["the tenant has a new owner"; 2]);
+    assert_eq!(calls.map(|call| refusal(&net, call)), [AWAITS_REALIGN; 2]);
     assert_eq!(net.record(0, SHOP), net.record(1, SHOP));
     assert!(net.grants(BOB, manager(0, SHOP), DELETE, &cell.number));
 }
@@ -276,13 +283,18 @@ fn wait_out_a_recovery(net: &mut Net, subnet: u16) {
 fn a_tenant_whose_owners_differ_takes_its_lost_orders_but_runs_no_task_and_is_shown_to_no_other_subnet() {
     let mut net = Net::without_tenants(2, 0, 1);
     assert!(net.grants(OWNER, manager(0, GOVERNORS), ADMIT, &admit(SHOP, OWNER)));
-    net.operate(0, SET_CLOSED, &(Part::Owners(SHOP), Some(Difference::Copies)));
+    let bob = OwnersDigest::of(&Ownership::sole(key(BOB).public()).signers, key(BOB).public());
+    net.operate(0, SET_CLOSED, &(Part::Owners(SHOP), Some(Difference::Owners(bob))));
 
     let call = net.begin(OWNER, manager(0, SHOP), SET_PASS_POLICY, &None::<PassPolicy>);
     assert!(refusal(&net, call).contains("differ in the owners of tenant 1"));
     assert!(!net.grants(OWNER, manager(1, GOVERNORS), ADMIT, &admit(SHOP, OWNER)));
     net.enact(SHOP, everywhere(Task::Deploy(wat::parse_str("(module)").unwrap())), &[]);
     assert!(net.record(0, SHOP).unwrap().ownership.last_failure.unwrap().contains("since a restore"));
+    // Bug 4265.
+    let theft =
+        net.record(0, SHOP).unwrap().ownership.next_order(net.network.id, SHOP, hand_over(1, &[7], Some(7)));
+    assert!(!net.grants(OWNER, manager(0, SHOP), ORDER, &signed(&theft, &[OWNER, 7])));
     net.enact(SHOP, hand_over(1, &[BOB], Some(BOB)), &[BOB]);
 
     net.operate(0, SET_CLOSED, &(Part::Owners(SHOP), None::<Difference>));
@@ -334,11 +346,43 @@ fn a_name_that_a_copied_folder_gave_a_second_cell_is_closed_until_that_is_delete
     assert_eq!(created(open(&mut net, 4)).cell, true_one);
 }
 
+/// The first try must be refused.
+fn realign_as_asked(net: &mut Net, backup_height: Height) {
+    let [unsure, _] = [None, Some(backup_height)].map(|backup_height| {
+        let args = |head| Realign { peer: SubnetId(1), head, backup_height };
+        let question = net.operate(0, REALIGN, &args(None));
+        net.grants_bytes(OWNER, manager(1, GOVERNORS), ANSWER_REALIGN, &[encode(&0u16), question].concat());
+        let head = net.prove(1, [keys::realign_answer(SubnetId(0))]);
+        net.begin(OWNER, manager(0, GOVERNORS), REALIGN, &args(Some(head)))
+    });
+    assert_eq!(refusal(net, unsure), NEEDS_BACKUP_HEIGHT);
+    net.settle();
+}
+
+/// Bug 3000. The maker of the first block after the restore vouches and names its old incarnation, and the clocks hide the pause.
+#[test]
+fn a_liar_and_slow_clocks_cannot_make_realigning_drop_a_message() {
+    let mut net = Net::of(2);
+    let [from, to] = net.probes([0, 1]);
+    let Block { height, time, incarnation, .. } = net.subnets[0].summary.block;
+    let rows = backup(&mut net, 0);
+    (1..4).for_each(|tag| note(&mut net, from, to, tag));
+    net.settle();
+    restore(&mut net, 0, &rows);
+    let host = &mut net.subnets[0];
+    let honest = std::mem::replace(&mut host.incarnation, incarnation);
+    host.clock_error = time.0 as i64 - net.now.0 as i64;
+    note(&mut net, from, to, 9);
+    (net.subnets[0].incarnation, net.subnets[0].maker_since) = (honest, height.next());
+
+    realign_as_asked(&mut net, height);
+
+    assert_eq!(notes(&mut net, to, 9), [9]);
+}
+
 /// Bug 4022.
 #[test]
 fn realigning_asks_for_the_backups_height_if_the_peer_has_forgotten_what_it_took() {
-    use crate::restores::{note, notes};
-
     let mut net = Net::of(2);
     let [from, to] = net.probes([0, 1]);
     note(&mut net, from, to, 5_000);
@@ -351,18 +395,8 @@ fn realigning_asks_for_the_backups_height_if_the_peer_has_forgotten_what_it_took
     }
     restore_all_nodes(&mut net, 0, &rows);
     note(&mut net, from, to, 5_001);
-    let finish = |net: &mut Net, backup_height| {
-        let args = |head| Realign { peer: SubnetId(1), head, backup_height };
-        let question = net.operate(0, REALIGN, &args(None));
-        net.grants_bytes(OWNER, manager(1, GOVERNORS), ANSWER_REALIGN, &[encode(&0u16), question].concat());
-        let head = net.prove(1, [keys::realign_answer(SubnetId(0))]);
-        net.begin(OWNER, manager(0, GOVERNORS), REALIGN, &args(Some(head)))
-    };
 
-    let unsure = finish(&mut net, None);
-    assert_eq!(refusal(&net, unsure), FORGOTTEN_RUNS);
-    finish(&mut net, Some(backup_height));
-    net.settle();
+    realign_as_asked(&mut net, backup_height);
 
     assert_eq!(notes(&mut net, to, 5_000), [5_000, 5_001]);
 }
@@ -479,8 +513,8 @@ impl Story {
             let closed = self.net.realign(subnet);
             self.seen.extend(closed.iter().map(|closed| match closed {
                 (Part::Owners(_), _) => "other owners",
-                (_, Difference::Copies) => "another copy",
                 (_, Difference::Names) => "other lists",
+                _ => "another copy",
             }));
         }
         for subnet in self.unrealigned.clone() {

@@ -8,7 +8,7 @@ use crate::governors::{hand_over, signed};
 use crate::introductions::{GOVERNORS, everywhere};
 use crate::net::*;
 use crate::placing::{members, placed, restore_all_nodes};
-use crate::restores::{backup, note, notes, realign_now, restore};
+use crate::restores::{backup, restore};
 
 #[test]
 #[should_panic(expected = "bug 4003")]
@@ -26,26 +26,6 @@ fn data_folders_that_go_back_by_copy_create_no_second_cell_before_realign() {
     net.wait(20);
 
     assert_eq!(members(&mut net)["vase"].len(), 1, "bug 4003");
-}
-
-/// The maker of the first block after the restore names its old incarnation, and the clocks hide the pause.
-#[test]
-#[should_panic(expected = "bug 3000")]
-fn a_liar_and_slow_clocks_cannot_make_realign_drop_a_message() {
-    let mut net = Net::of(2);
-    let [from, to] = net.probes([0, 1]);
-    let (rows, time, incarnation) = (backup(&mut net, 0), net.now, net.subnets[0].incarnation);
-    (1..4).for_each(|tag| note(&mut net, from, to, tag));
-    net.settle();
-
-    restore(&mut net, 0, &rows);
-    (net.subnets[0].incarnation, net.subnets[0].clock_error) =
-        (incarnation, time.0 as i64 - net.now.0 as i64);
-    note(&mut net, from, to, 9);
-    realign_now(&mut net, 0);
-    net.settle();
-
-    assert_eq!(notes(&mut net, to, 9), [9], "bug 3000");
 }
 
 /// Subnet 0 is restored from before the founding governor handed the network to Bob.

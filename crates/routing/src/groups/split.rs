@@ -224,6 +224,7 @@ impl Router {
             memory: _,
             width: _,
             suspects_restore: _,
+            knows_restore: _,
             buffers: _,
             group_buffers: _,
         } = of_group;

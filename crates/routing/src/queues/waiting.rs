@@ -56,9 +56,7 @@ pub use self::place::Need;
 use self::place::{ANSWERS, Role};
 pub(crate) use self::place::{Line, Place, Rank, Room};
 pub(crate) use self::wake::retry_round;
-use crate::bounds::{
-    CELL_WAITING_CALLS_MAX, SUSPICION_WAIT_MAX, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_MAX,
-};
+use crate::bounds::{CELL_WAITING_CALLS_MAX, TENANT_WAITING_CALLS_MAX, WAITING_CALLS_MIN, WAITING_MAX};
 use crate::layout::{self, Rows, numbered};
 use crate::queues::held::Kind;
 use crate::queues::inbox::QueueId;
@@ -163,15 +161,6 @@ impl BlockContext {
         self.queues.running.source.place().is_some()
     }
 
-    /// Rule `restore.gate`. Whether the call that was last taken is to wait no longer for a suspicion to end.
-    pub fn has_waited_out_suspicion(&self) -> bool {
-        self.queues.running.source.place().is_some_and(|(_, place)| self.has_outlasted_suspicion(place))
-    }
-
-    fn has_outlasted_suspicion(&self, place: Place) -> bool {
-        self.router.counters.running.since(place.since) >= SUSPICION_WAIT_MAX
-    }
-
     fn module_mark(&self, handle: CellHandle) -> [u8; 4] {
         std::array::from_fn(|index| self.row(handle).summary.module.0[index])
     }
@@ -256,7 +245,7 @@ impl BlockContext {
             // Rules `family.restored` and `restore.gate`.
             let is_held = self.router.suspects_restore
                 && place.cell.is_manager()
-                && (place.is_from_a_cell() || !self.has_outlasted_suspicion(place));
+                && (place.is_from_a_cell() || !self.router.knows_restore);
             return (!is_held).then_some(Permit::None);
         };
         let must_wait = match (need.origin, self.waiter(handle, number, place)) {
@@ -285,8 +274,8 @@ impl BlockContext {
         let retried = self.queues.retried_callbacks.get(&self.id(handle));
         let retried =
             retried.and_then(|&(line, number)| self.router.waiting.in_line(self.id(handle), line, number));
-        // Rule `restore.gate`. A client's call ends by time, though a cell's request before it in the line goes on waiting.
-        let is_gated = self.router.suspects_restore && self.id(handle).is_manager();
+        // Rule `restore.gate`. A client's call fails, though a cell's request before it in the line goes on waiting.
+        let is_gated = self.router.knows_restore && self.id(handle).is_manager();
         let line = cell.lines.get(&None).filter(|_| is_gated);
         let client = line.and_then(|it| it.values().find(|(_, place)| !place.is_from_a_cell())).copied();
         cell.candidates().chain(client).filter(is_ready).chain(retried).min_by_key(|(number, _)| *number)

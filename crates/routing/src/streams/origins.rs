@@ -6,7 +6,8 @@
 //! Each slice names its *run* and its position there. A run is the blocks of one incarnation of a maker,
 //! between two pauses of 2 s in the chain. A subnet notes how far it has got in the last 1,025 runs of each
 //! of a peer's makers. Once a list is full, nothing shows whether a slice from before its first run was
-//! taken, so `realign` refuses to go on until it is told the backup's height.
+//! taken, so `realign` refuses to go on until it is told the backup's height. So it does if a slice that seems taken
+//! was made at a height that the makers doubt (`restore.suspected`).
 //!
 //! Slices of version 15 or older have only dates. Such a slice counts as taken if it is no later than the
 //! last that the peer took, and lies in none of the peer's *gaps*. Those are up to 256 spans of 2 s or more
@@ -62,9 +63,9 @@ impl Origin {
         }
     }
 
-    /// Of the block that made the slice, unless its run is [`Run::DATED`].
-    pub(crate) fn height(self) -> Height {
-        Height(self.position >> INDEX_BITS)
+    /// Of the block that made the slice.
+    pub(crate) fn height(self) -> Option<Height> {
+        (self.run != Run::DATED).then_some(Height(self.position >> INDEX_BITS))
     }
 }
 

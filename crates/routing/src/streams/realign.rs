@@ -10,7 +10,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::Verifier;
-use tess_protocol::restore::FORGOTTEN_RUNS;
+use tess_protocol::restore::NEEDS_BACKUP_HEIGHT;
 use tess_protocol::{Certificate, Height, Network, Proof, SubnetId, Time, TimeGaps, decode, keys};
 use tess_state::Witness;
 
@@ -120,14 +120,20 @@ impl BlockContext {
         if digest(&answer.question) != asked {
             return Err("the proof is older than the first call of `realign`, or answers another question");
         }
-        // A peer takes slices in order, so one that has forgotten runs since the backup has taken all that the backup holds.
-        let has_taken =
-            |it: Origin| answer.has_taken(it).or(backup_height.map(|backup| it.height() <= backup));
+        let doubted = self.first_doubted_height();
+        let has_taken = |origin: Origin| match (answer.has_taken(origin), origin.height(), backup_height) {
+            (_, Some(height), Some(backup)) if height > backup => Some(false),
+            // A peer takes slices in order, so one that has forgotten runs since the backup has taken all that the backup holds.
+            (None, _, Some(_)) => Some(true),
+            // A liar may have gone on with its run after the restore, if the clocks hid the pause.
+            (Some(true), Some(height), None) if doubted.is_some_and(|first| height >= first) => None,
+            (taken, ..) => taken,
+        };
         let head = self.router.streams.get(&peer).copied().unwrap_or_default();
         let slices = (head.acknowledged..head.sent).filter_map(|number| self.stamps_of(peer, number));
         let is_unsure = slices.map(|it| has_taken(it.origin)).rfind(|it| *it != Some(false)) == Some(None);
         if is_unsure && self.must_renumber(peer, &head, &answer.head) {
-            return Err(FORGOTTEN_RUNS);
+            return Err(NEEDS_BACKUP_HEIGHT);
         }
         Ok(self.realign(peer, &answer.head, |origin| has_taken(origin) == Some(true)))
     }

@@ -57,6 +57,7 @@ pub(crate) struct Plan {
 
 /// The family as each subnet that has the tenant has it. All must answer, since a silent one may have another list.
 pub(crate) async fn copies(session: &Session, name: &str) -> Result<Vec<(SubnetId, Option<Family>)>> {
+    session.leave_out_given_up().await;
     let read = async |subnet| {
         session.catch_up(subnet).await.with_context(|| format!("on subnet {subnet}"))?;
         let manager = session.manager(subnet);
@@ -72,7 +73,13 @@ pub(crate) async fn on_late_subnets(
     admitted: &[SubnetId],
     change: impl AsyncFn(SubnetId) -> Result<()>,
 ) -> Vec<anyhow::Error> {
-    let others = Vec::from_iter(session.pool.network().subnet_ids().filter(|it| !admitted.contains(it)));
+    let others = Vec::from_iter(
+        session
+            .pool
+            .network()
+            .subnet_ids()
+            .filter(|it| !admitted.contains(it) && !session.left_out().contains(it)),
+    );
     on_arrivals(session, admitted, others, change).await
 }
 
@@ -144,7 +151,11 @@ impl Args {
             "nothing was changed: family `{name}` has had the {FAMILY_LISTS_MAX} lists of subnets that a family may have"
         );
         for subnet in family.lists().flatten() {
-            ensure!(admitted.contains(subnet), "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}");
+            let is_gone = session.left_out().contains(subnet) && old.is_some_and(|it| it.lives_on(*subnet));
+            ensure!(
+                admitted.contains(subnet) || is_gone,
+                "subnet {subnet} has no tenant {tenant}. {NOT_ADMITTED}"
+            );
         }
         let creators = match old {
             _ if self.no_creators || !self.creator.is_empty() => {

@@ -68,7 +68,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
 
 fn as_json(subnet: SubnetId, Finding { tenant, peer, kind }: &Finding) -> Value {
     let mut json = match kind {
-        Kind::Owners => json!({ "differs": "owners" }),
+        Kind::Owners(_) => json!({ "differs": "owners" }),
         Kind::Recovery => json!({ "differs": "recovery" }),
         Kind::PassPolicy => json!({ "differs": "pass_policy" }),
         Kind::Suspension => json!({ "differs": "suspension" }),

@@ -103,13 +103,14 @@ async fn a_retired_key_manages_nothing_and_the_present_owner_gets_the_tenant_bac
     fs::remove_dir_all(site.path("heir/client")).unwrap();
 
     site.expect("delete 0.1.1 --confirm 0.1.1", 3, "its operator must first run `tess realign`");
-    let said = site.expect("realign 0", 3, "Tenant 1 has another pass policy on subnet 1");
+    // Bug 4262.
+    let said = site.expect("realign 0 --accept 1", 0, "though it differs from subnet 1 in its pass policy");
 
     assert!(said.contains("Tenant 1 now has the owners that it has on subnet 1"), "{said}");
     // Bug 4260.
     site.expect("govern submit order.json --dir heir", 3, "Propose their tasks again");
     site.expect("delete 0.1.1 --confirm 0.1.1", 1, "is not the owner");
-    site.expect("realign 0 --accept 1", 0, "");
+    site.expect("realign 0", 3, "Tenant 1 has another pass policy on subnet 1");
     site.expect("passes require --dir heir", 0, "");
     site.expect("realign 0", 0, "");
 }
@@ -119,14 +120,19 @@ async fn the_governors_can_give_up_on_a_peer_that_is_gone() {
     let site = auction().await;
     site.back_up("safe");
     site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), Fault::Kill).unwrap();
-    site.go_back();
+    site.restore(&[0], "safe");
+    fs::write(site.cluster.folder().data(node(0)).join("do-not-wait-for-subnet-1"), "").unwrap();
+    site.start_the_first_subnet();
     site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
 
     site.expect("realign 0 --timeout 3", 1, "`tess govern propose give-up PEER --subnet 0`");
-    site.draft("give-up 1 --subnet 0", &[".tess"]);
+    site.draft("give-up 1 --subnet 0 --timeout 5", &[".tess"]);
     site.expect("govern submit order.json --timeout 3", 1, "Subnet 0 has taken order 1");
 
     site.expect("realign 0", 0, "the governors have given up on it");
     assert_eq!(site.open_lot("vase")["subnet"], 0);
     site.json("delete 0.1.1 --confirm 0.1.1");
+    // Bug 4263.
+    site.expect("family lot.wasm --no-creators", 0, "no cell may create its members");
+    site.expect(&format!("admit 2 --subnet 0 --name new --owner {}", site.whoami()), 0, "Tenant 2");
 }

@@ -176,6 +176,10 @@ fn a_cell_of_any_older_version_is_listed_by_its_name_and_deleted_with_its_module
         let _up = Up::start(&mut files.tess("up")).unwrap();
         let tess = |words: &str| run(&mut files.tess(words)).unwrap();
         files.assert_count_becomes(42);
+        // Version 1's folders are taken over by a restore.
+        if version == 1 {
+            tess("realign 0 --accept 1");
+        }
 
         let cells = tess("cells");
         let line = cells.lines().find(|line| line.ends_with("  counter")).expect(&cells);
