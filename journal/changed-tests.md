@@ -1577,11 +1577,12 @@ Nobody else has read these yet.
 | "a purchase that the page was closed on before it could be signed leaves a receipt" | Its browser has no Web Locks, and its name says so | With them the purchase is now placed ([bug 4018](bugs/bug-4018-an-order-was-dropped-in-an-outage.md)), which `outage.test.ts` shows |
 | "a buyer is not told that their own seat is someone else's…" | It waits for the account before it opens the second tab | It timed out once under load, as that tab showed no seat. By reading, the tab has no invitation, and is refused if it enrols first |
 
-## Indexes
+## Indexes and lost conversions
 
 | Test | Change | Verdict |
 |---|---|---|
 | `an_index_is_built_again_after_a_conversion…` | It no longer expects the compiler to ask for `after(..)`, [which has no effect now](bugs/bug-4011-an-index-stayed-ready-after-a-conversion.md). Its second release has neither that nor `on_every_upgrade` | Stricter, by its author's reading. Nobody else has checked it |
+| `a_correction_is_not_dropped_unseen` | Its upgrades have `--without-conversion`. Between rounds it deletes the lock and a conversion that a cell has had, which `tess` [now notices](bugs/bug-257-conversions-were-lost.md#when-another-cell-has-had-it) | Its assertions are the same. Nobody else has checked it |
 
 ## Beside the limits of disks, files and gateways
 

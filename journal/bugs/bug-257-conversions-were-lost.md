@@ -30,3 +30,16 @@ A cell of release 2 is refused release 3, with the advice to put the handler bac
 Any check that refused it would refuse that honest release too. It is an assumption in [SECURITY.md](../../SECURITY.md#limits), and its test, which demanded that refusal, is deleted.
 
 **Test.** `a_build_without_tess_cannot_drop_or_edit_a_released_conversion`.
+
+## When another cell has had it
+
+A reviewer saw that the argument above holds only for a release that was never deployed. If another cell runs the second release, its module still has the conversion. So `tess` now compares an upgrade with the modules that the tenant runs.
+It refuses if one of them could follow the cell's module, has a conversion that the new module lacks, and has no method that is foreign to both.
+
+A fix to the first release looks just the same while the second is being rolled out, so `--without-conversion` says that it is meant.
+
+**Test.** `a_release_that_lacks_the_conversion_of_another_cell_is_refused_unless_that_is_meant`.
+
+**Cost.** Each upgrade by `tess` reads the tenant's other modules that are in use on the cell's subnet.
+
+**What is left.** A cell on another subnet counts only with `--all`, since a subnet that is down would otherwise hold up every upgrade. A creation is not compared, and nor is a second release that had a method which the third has dropped.

@@ -10,7 +10,7 @@ use tess_crypto::Hash;
 use tess_interface::{Handler, Interface, Plan, Route, Schema};
 use tess_protocol::kept::Pin;
 use tess_protocol::manager::Kept;
-use tess_protocol::{CellId, TenantId};
+use tess_protocol::{CellId, SubnetId, TenantId};
 use tess_release::{Line, Release};
 use tess_session::values;
 
@@ -100,7 +100,10 @@ async fn releaser_of(session: &Session, release: &Release, tenant: TenantId, lin
         Pin::Sent(module) => {
             ensure!(
                 module == release.module
-                    || deployed(session, tenant).await?.get(&module).is_some_and(|it| it.is_in_use),
+                    || deployed(session, tenant, session.subnets().await?)
+                        .await?
+                        .get(&module)
+                        .is_some_and(|it| it.is_in_use),
                 "an earlier deploy sent it in module {module}, which no cell here runs.\n\
                  If that deploy failed or was cancelled, {anew}. If any cell has taken it, delete the word `sent` from that line"
             );
@@ -136,7 +139,7 @@ async fn releaser_of(session: &Session, release: &Release, tenant: TenantId, lin
     if let Some(wasm) = release.wasm_of(module) {
         return Ok(wasm.into());
     }
-    let found = deployed(session, tenant).await?.remove(&module);
+    let found = deployed(session, tenant, session.subnets().await?).await?.remove(&module);
     let missing = || {
         format!(
             "the crate's folder `conversions` lacks module {module}, which released it. Restore that file"
@@ -167,10 +170,56 @@ pub(crate) async fn consult_deployed(session: &Session, release: &mut Release) -
     Ok(())
 }
 
+/// Fails if another cell has gone on from this cell's module by a conversion that the release lacks, and that is not `waived`.
+///
+/// That is how a crate looks that has lost both a conversion and its lock. Only an upgrade of `all` cells asks the other subnets, so
+/// that one which is down holds up no other upgrade.
+pub(crate) async fn require_no_lost_conversion(
+    session: &Session,
+    release: &Release,
+    cell: CellId,
+    (from, wasm): (Hash, &[u8]),
+    (all, waived): (bool, &[String]),
+) -> Result<()> {
+    if release.is_draft {
+        return Ok(());
+    }
+    let (old, ours) = (Schema::of(wasm), Schema::of(&release.wasm));
+    let subnets = if all { session.subnets().await? } else { vec![cell.subnet] };
+    for (module, found) in deployed(session, cell.tenant, subnets).await? {
+        if !found.is_in_use
+            || [from, release.module].contains(&module)
+            || note_file(session, DRAFT, module).exists()
+        {
+            continue;
+        }
+        let theirs = Schema::of(&found.wasm(module).await?);
+        let is_lost = |name: &&str| {
+            !waived.iter().any(|it| it == name)
+                && old.history().chain(ours.history()).all(|(it, _)| it != *name)
+        };
+        // A module with methods of its own is of another crate, or of another branch.
+        let has_own_methods =
+            || theirs.methods().any(|(name, _)| old.method(name).or(ours.method(name)).is_none());
+        if let Some(name) = theirs.history().map(|(name, _)| name).find(is_lost)
+            && is_predecessor(&old, from, &theirs)
+            && !has_own_methods()
+        {
+            bail!(
+                "nothing was changed: module {module}, which another cell runs, looks like a later release of cell {cell}'s. \
+                 It has the conversion `{name}`, which the new module lacks.\n\
+                 If it was this crate's, put the conversion back, and restore conversions.lock. \
+                 If this cell is to go on without it, add `--without-conversion {name}`"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// The modules in use that could be releases of the same crate, each after the number of its conversions, in that order.
 async fn predecessors(session: &Session, tenant: TenantId, release: &Release) -> Result<Vec<(usize, Hash)>> {
     let (ours, mut earlier) = (Schema::of(&release.wasm), Vec::new());
-    for (module, found) in deployed(session, tenant).await? {
+    for (module, found) in deployed(session, tenant, session.subnets().await?).await? {
         if found.is_in_use && !note_file(session, DRAFT, module).exists() {
             let theirs = Schema::of(&found.wasm(module).await?);
             if is_predecessor(&theirs, module, &ours) {
@@ -212,9 +261,13 @@ impl Deployed {
     }
 }
 
-async fn deployed(session: &Session, tenant: TenantId) -> Result<BTreeMap<Hash, Deployed>> {
+async fn deployed(
+    session: &Session,
+    tenant: TenantId,
+    subnets: impl IntoIterator<Item = SubnetId>,
+) -> Result<BTreeMap<Hash, Deployed>> {
     let mut modules = BTreeMap::new();
-    for subnet in session.subnets().await? {
+    for subnet in subnets {
         session.catch_up(subnet).await.with_context(|| format!("on subnet {subnet}"))?;
         let manager = session.pool.manager(&session.client, subnet, tenant);
         for (module, entry) in manager.modules().await? {

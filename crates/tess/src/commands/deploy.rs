@@ -50,6 +50,9 @@ pub(crate) struct Args {
     /// With --all, leave the module of new members as it is
     #[arg(long, requires = "all")]
     pub(crate) keep_family: bool,
+    /// Upgrade the cell though the module lacks this conversion, which another of the tenant's cells has had
+    #[arg(long, value_name = "NAME")]
+    pub(crate) without_conversion: Vec<String>,
     /// With --all, go on though a handler that uses a large map cannot be tried first. If it fails, only some cells are upgraded
     #[arg(long, requires = "all")]
     pub(crate) untried: bool,
@@ -97,8 +100,14 @@ pub(crate) async fn deploy(
     let under_way =
         if args.all { migration::all_under_way(&session, session.tenant).await? } else { Vec::new() };
     let turn = session.home.take_turn(session.client.public())?;
-    let deployment =
-        Deployment { session: &session, name: &name, release: &release, turn, allows_untried: args.untried };
+    let deployment = Deployment {
+        session: &session,
+        name: &name,
+        release: &release,
+        waived: &args.without_conversion,
+        turn,
+        allows_untried: args.untried,
+    };
     match existing_cell(&session, &name, args).await? {
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.reach(), under_way).await,
         None => {
@@ -182,6 +191,8 @@ struct Deployment<'a> {
     session: &'a Session,
     name: &'a str,
     release: &'a Release,
+    /// The conversions of other modules that the release may lack.
+    waived: &'a [String],
     /// The lock on the key. It is given up during a migration, so that other commands can sign meanwhile.
     turn: File,
     allows_untried: bool,

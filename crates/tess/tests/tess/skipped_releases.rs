@@ -21,10 +21,12 @@ async fn a_correction_is_not_dropped_unseen() {
         deploy(&desk, POUNDS, name, 0, "Created");
         build(&desk, "draft", &source(0));
 
-        deploy(&desk, &source(100), name, 3, "gives another result");
+        // Each round begins the crate anew, without the conversions of the cells before.
+        let cell = format!("{name} --without-conversion rows --without-conversion writes");
+        deploy(&desk, &source(100), &cell, 3, "gives another result");
         assert_eq!(price(&desk, name), 5);
         mark_lines(&desk, "new");
-        deploy(&desk, &source(100), name, 0, "Upgraded");
+        deploy(&desk, &source(100), &cell, 0, "Upgraded");
         assert_eq!(price(&desk, name), 500);
         fs::remove_file(desk.path(LOCK)).unwrap();
         fs::remove_dir_all(desk.path("cell/conversions")).unwrap();

@@ -108,6 +108,27 @@ async fn a_release_that_drops_or_rewrites_a_conversion_reaches_no_cell_that_has_
     desk.json("build cell");
 }
 
+/// Bug 257. The crate has lost its lock and its kept modules, so only the first cell's module shows what the third release lacks.
+#[tokio::test]
+async fn a_release_that_lacks_the_conversion_of_another_cell_is_refused_unless_that_is_meant() {
+    let (desk, _room) = (Desk::new(), room().await);
+    let _up = desk.start("up --subnets 2 --nodes 1");
+    let price = r#"#[stored] const P: Value<u64> = Value::new("price"); #[init] fn open() { P.set(&5) }"#;
+    build(&desk, "first", price);
+    build(&desk, "third", &format!("{price} #[call] fn later() {{}}"));
+    build(&desk, "second", &format!("{price} #[convert(P)] fn pence(old: u64) -> u64 {{ old * 100 }}"));
+    for cell in ["early", "late", "far --subnet 1"] {
+        desk.json(&format!("deploy first.wasm --name {cell}"));
+    }
+    desk.json("deploy second.wasm --name early");
+
+    desk.expect("deploy third.wasm --name late", 1, "`pence`, which the new module lacks");
+    desk.expect("deploy third.wasm --name far --all", 1, "`pence`, which the new module lacks");
+
+    desk.expect("deploy third.wasm --name late --without-conversion pence", 0, "Upgraded");
+    assert_eq!(desk.json("read late price")["value"], 5);
+}
+
 /// Bug 276.
 #[test]
 fn a_cell_is_not_built_on_a_library_that_has_dropped_a_conversion() {

@@ -53,7 +53,13 @@ impl Deployment<'_> {
         let old_wasm = manager.module(&old).await?.context("the cell's module is missing")?;
         let path = match old == release.module {
             true => None,
-            false => Some(upgrade_path::find(session, release, cell, (old, &old_wasm), words).await?),
+            false => {
+                let from = (old, &old_wasm[..]);
+                let path = upgrade_path::find(session, release, cell, from, words).await?;
+                upgrade_path::require_no_lost_conversion(session, release, cell, from, (all, self.waived))
+                    .await?;
+                Some(path)
+            }
         };
         // The same command may be run again, but other arguments must not seem to have been taken.
         let has_taker = path.as_ref().is_some_and(|it| it.taker.is_some());

@@ -306,6 +306,8 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
             ensure!(from != release.module, "{name} runs this module already");
             let old = session.manager(subnet).module(&from).await?.context("the cell's module is missing")?;
             let path = upgrade_path::find(session, &release, cell, (from, &old), &args.upgrade).await?;
+            let scope = (false, &args.without_conversion[..]);
+            upgrade_path::require_no_lost_conversion(session, &release, cell, (from, &old), scope).await?;
             ensure!(args.upgrade.is_empty() || path.taker.is_some(), deploy::NO_TAKER);
             let stored = session.manager(subnet).modules().await?;
             let missing = (path.kept.modules.iter().zip(path.kept_wasm))
