@@ -1543,6 +1543,7 @@ These await a second reader.
 | `restored_nodes_can_be_told_that_a_member_is_gone_for_good`, and the two stories of a member that was given up | They create `do-not-wait-for-0.0` where they deleted `restored` ([bug 4002](bugs/bug-4002-a-running-survivor-was-outvoted.md)). Their demands are the same |
 | The testers' scripts for bug 4002, and for bug 4001 with a leaver | The same. The first now also fails if the nodes go on waiting |
 | The tester's script for bug 4241 | It names the lost subnet as gone, since restored nodes now wait for it |
+| `a_node_of_version_13_sets_its_files_aside…` | The same. It failed because its restored nodes waited for subnet 1, which it leaves stopped ([bug 4000](bugs/bug-4000-a-lost-epoch-stopped-a-subnet.md)). Its demands are the same |
 | The executor's test network | While a restore is suspected, its nodes take turns as makers, since one maker can no longer end that |
 
 ## Backups, upgrades and local networks, for version 18

@@ -211,6 +211,8 @@ async fn a_node_of_version_13_sets_its_files_aside_before_it_takes_a_later_state
         fs::remove_dir_all(files.folder.data(node)).unwrap();
         if node != late {
             run(&mut files.tess(&format!("restore new --config network/nodes/{node}/node.toml"))).unwrap();
+            // Rule `start.other-subnets`. That one stays down.
+            fs::write(files.folder.data(node).join("do-not-wait-for-subnet-1"), "").unwrap();
         }
     }
     let files_in = |folder: &Path| {
