@@ -74,14 +74,17 @@ pub fn open(call: &SignedCall, word: &str, error: &str) -> Value {
     json!({ "verdict": word, "error": error, "call": call.id().0, "cell": call.cell().to_string(), "nonce": call.nonce() })
 }
 
-/// What was read of a cell, as JSON.
-pub fn reading(cell: CellId, reading: &CellReading, value: Value) -> Value {
+/// What was read of a cell, as JSON. It has a `warning` if some value has to be shown as bytes.
+pub fn reading(cell: CellId, reading: &CellReading, (value, warning): (Value, Option<String>)) -> Value {
     let CellReading { certificate, summary, is_stale, .. } = reading;
     let mut json = json!({
         "cell": cell.to_string(), "height": certificate.header.height, "time_us": certificate.header.time, "seq": summary.seq,
         "certificate": certificate, "is_stale": is_stale,
     });
     json["value"] = value;
+    if let Some(warning) = warning {
+        json["warning"] = warning.into();
+    }
     json
 }
 
@@ -92,7 +95,8 @@ pub async fn answered(
     handler: &Handler,
     answer: &tess_query::Answer,
 ) -> Result<Value> {
-    let open = async |kind: &Type, bytes| match values::show(Some(kind), bytes) {
+    let mut warning = None;
+    let mut open = async |kind: &Type, bytes| match values::show(kind, bytes, &mut warning) {
         value if kind.has_sealed() => session.sealing.open(kind, value).await,
         value => Ok(value),
     };
@@ -103,7 +107,8 @@ pub async fn answered(
         Verdict::Accepted => unreachable!("a query ends at once"),
     };
     let tess_query::Answer { certificate, summary, is_stale, .. } = *answer;
-    let mut json = reading(cell, &CellReading { certificate, summary, is_stale, entries: Vec::new() }, value);
+    let mut json =
+        reading(cell, &CellReading { certificate, summary, is_stale, entries: Vec::new() }, (value, warning));
     json["verdict"] = word.into();
     Ok(json)
 }
@@ -118,11 +123,13 @@ async fn show(
     bytes: &[u8],
 ) -> (Value, Option<String>) {
     let Some((named, bytes)) = call.args_type().and_then(|_| TypeDigest::split_off(bytes)) else {
-        return (values::show(None, bytes), None);
+        return (hex::encode(bytes).into(), None);
     };
-    let shown_by =
-        |method: Option<&Method>| Some(values::show(Some(method?.type_of(verdict, named)?), bytes));
-    let find = async || -> Result<Value> {
+    let shown_by = |method: Option<&Method>| {
+        let mut warning = None;
+        Some((values::show(method?.type_of(verdict, named)?, bytes, &mut warning), warning))
+    };
+    let find = async || -> Result<_> {
         let module = session.module_of(call.cell()).await?;
         let present = Method::of(&session.interface_with_names(call.cell(), &module).await?, call.method());
         shown_by(present.as_deref()).context("it is not of the type that the cell's module gives the method")
@@ -132,7 +139,7 @@ async fn show(
         None => Box::pin(find()).await,
     };
     match shown {
-        Ok(value) => (value, None),
-        Err(why) => (values::show(None, bytes), Some(format!("The value is shown as bytes: {why:#}"))),
+        Ok(shown) => shown,
+        Err(why) => (hex::encode(bytes).into(), Some(format!("The value is shown as bytes: {why:#}"))),
     }
 }

@@ -100,9 +100,22 @@ pub fn handler_args(handler: Option<&Handler>, words: &[String]) -> Result<Vec<u
     encode().with_context(|| misfit(handler))
 }
 
-/// Falls back on hex: a certified answer is worth showing even if the cell has misdescribed it.
-pub fn show(kind: Option<&Type>, bytes: &[u8]) -> Value {
-    kind.and_then(|kind| kind.decode(bytes).ok()).unwrap_or_else(|| hex::encode(bytes).into())
+/// Falls back on hex, and then leaves a warning: a certified answer is worth showing even if the cell has misdescribed it.
+pub fn show(kind: &Type, bytes: &[u8], warning: &mut Option<String>) -> Value {
+    or_hex(kind.decode(bytes), bytes, warning)
+}
+
+fn or_hex(
+    decoded: Result<Value, tess_interface::Error>,
+    bytes: &[u8],
+    warning: &mut Option<String>,
+) -> Value {
+    decoded.unwrap_or_else(|why| {
+        warning.get_or_insert_with(|| {
+            format!("A value is shown as bytes, since its cell's description does not fit it: {why}")
+        });
+        hex::encode(bytes).into()
+    })
 }
 
 /// As JSON if that fits, and otherwise as a string. Where the word fits as text it keeps any quotes, since it may be a user's own.
@@ -192,11 +205,13 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// As [`Selection::show`], with the sealed fields opened whose keys are here.
-    pub async fn open(&self, sealing: &Sealing, reading: &CellReading) -> Result<Value> {
+    /// What it shows, with the sealed fields opened whose keys are here, and any warning.
+    pub async fn open(&self, sealing: &Sealing, reading: &CellReading) -> Result<(Value, Option<String>)> {
+        let mut warning = None;
+        let value = self.show(reading, &mut warning);
         match self.type_if_sealed() {
-            Some(kind) => sealing.open(&kind, self.show(reading)).await,
-            None => Ok(self.show(reading)),
+            Some(kind) => Ok((sealing.open(&kind, value).await?, warning)),
+            None => Ok((value, warning)),
         }
     }
 
@@ -217,28 +232,33 @@ impl<'a> Selection<'a> {
     }
 
     /// What is absent is `null`, and nothing else is. A map is a list of pairs, since its keys need not be strings.
-    pub fn show(&self, reading: &CellReading) -> Value {
+    fn show(&self, reading: &CellReading, warning: &mut Option<String>) -> Value {
         match self {
             Self::Everything(interface) => {
                 let mut shown: Map<_, _> = stored(interface)
-                    .map(|(name, it)| (it.label(name, interface), it.show(reading)))
+                    .map(|(name, it)| (it.label(name, interface), it.show(reading, warning)))
                     .collect();
                 // Such as a library's items, or what an earlier module has left.
                 let described = Vec::from_iter(stored(interface).map(|(_, it)| it));
                 let others =
                     reading.entries.iter().filter(|(key, _)| !described.iter().any(|it| it.covers(key)));
                 let others: Map<_, _> =
-                    others.map(|(key, value)| (hex::encode(key), show(None, value))).collect();
+                    others.map(|(key, value)| (hex::encode(key), hex::encode(value).into())).collect();
                 if !others.is_empty() {
                     shown.insert("(not described)".into(), others.into());
                 }
                 shown.into()
             }
-            Self::One { key, kind } => reading.get(key).map(|bytes| present(show(Some(kind), bytes))).into(),
+            Self::One { key, kind } => {
+                reading.get(key).map(|bytes| present(show(kind, bytes, warning))).into()
+            }
             Self::Map { prefix, map, .. } => {
                 let entries = reading.entries.iter().filter(|(key, _)| key.starts_with(prefix));
-                let key_of = |key| map.decode_key(key).unwrap_or_else(|_| show(None, key));
-                entries.map(|(key, value)| json!([key_of(key), show(Some(&map.value), value)])).collect()
+                entries
+                    .map(|(key, value)| {
+                        json!([or_hex(map.decode_key(key), key, warning), show(&map.value, value, warning)])
+                    })
+                    .collect()
             }
         }
     }

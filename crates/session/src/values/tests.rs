@@ -88,8 +88,18 @@ fn a_repeated_key_or_member_is_refused_and_a_repeated_list_item_is_not() {
 #[test]
 fn a_full_value_of_small_things_with_long_names_is_shown_by_its_type() {
     let seats = Type::List(Type::Struct(vec![("n".repeat(200), Type::Bool)]).into());
-    let shown = show(Some(&seats), &tess_protocol::encode(&vec![true; 60_000]));
+    let shown = show(&seats, &tess_protocol::encode(&vec![true; 60_000]), &mut None);
     assert_eq!(shown.as_array().map(Vec::len), Some(60_000));
+}
+
+/// Bug 1031.
+#[test]
+fn a_value_that_is_shown_as_bytes_comes_with_a_warning() {
+    let mut warning = None;
+    assert_eq!((show(&Type::Bool, &[1], &mut warning), &warning), (json!(true), &None));
+
+    assert_eq!(show(&Type::Bool, &[1, 2], &mut warning), json!("0102"));
+    assert!(warning.unwrap().contains("shown as bytes"));
 }
 
 /// Bug 1032.

@@ -54,6 +54,7 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
             if answer.is_stale {
                 session.output.warn_of_stale(&answer.certificate);
             }
+            json["warning"].as_str().into_iter().for_each(|warning| session.output.remark(warning));
             session.output.result(json, text);
             session.output.remark(format!("({})", certified(&answer.certificate)));
             if !args.watch {

@@ -48,13 +48,13 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     let cell = session.cell(&args.cell).await?;
     let pool = if args.any_age { session.pool.allowing_any_age() } else { session.pool.clone() };
 
-    let (reading, value) = if let Some(prefix) = args.hex {
+    let (reading, (value, warning)) = if let Some(prefix) = args.hex {
         let prefix = hex::decode(prefix).context("--hex takes hex digits")?;
         let reading = pool.read_cell(&session.client, cell, &[Keys::Prefix(&prefix)]).await?;
         let entries =
             reading.entries.iter().map(|(key, value)| (hex::encode(key), hex::encode(value).into()));
         let value = Value::Object(entries.collect());
-        (reading, value)
+        (reading, (value, None))
     } else {
         let [prefix, from, to] =
             [&args.prefix, &args.from, &args.to].map(|it| it.as_deref().map(Given::Word));
@@ -79,8 +79,9 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
     if reading.is_stale {
         session.output.warn_of_stale(&reading.certificate);
     }
+    warning.iter().for_each(|warning| session.output.remark(warning));
     let text = format!("{value:#}");
-    session.output.result(outcomes::reading(cell, &reading, value), text);
+    session.output.result(outcomes::reading(cell, &reading, (value, warning)), text);
     session.output.remark(format!("({})", certified(&reading.certificate)));
     Ok(Exit::Done)
 }
