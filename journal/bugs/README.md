@@ -805,6 +805,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4422 | [a phone that had slept kept its old countdown](bug-4422-a-sleeping-phone-kept-its-countdown.md) |
 | 4423 | [a storefront buyer without a code or a passkey loses the account](bug-4423-a-deleted-key-without-a-code.md) (open) |
 | 4424 | [a gate's name got quotes, so `remove-gate` did not find it](bug-4424-a-gates-name-got-quotes.md) |
+| 4223 | [TypeScript could not send a `Sealed<u8>`](bug-4223-typescript-could-not-send-a-sealed-byte.md) |
+| 4224 | [a busy bridge on a modest link never loaded a module](bug-4224-a-busy-client-never-loaded-a-module.md) |
 | 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) (open) |
 | 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) (open) |
 | 4220 | [a bridge gave one tenant's verdict to another's request](bug-4220-another-tenants-verdict.md) |

@@ -21,6 +21,8 @@ It had used 1 s of CPU, and trying again could not help. `tess export` read the 
 The outputs of the last three rows were the same, byte for byte. "After" had the tests' profile, and "before" the quick one.
 While a bridge read the 200,000 rows in 1.3 s, its slowest read of one row took 0.23 s.
 
-**What is left.** A read with a limit on its entries, a cursor, and the TypeScript client still take a round trip for each page. So `--limit 1000000` on that map should still run out of time.
+A scan has no order, so it cannot stop at a limit. A read with one takes the `Walk` of queries instead, which has moved to the client for that.
+
+**What is left.** A cursor, and a read in TypeScript, still take a round trip for each page.
 
 The test is `a_read_of_many_pages_asks_for_them_side_by_side_and_keeps_their_order`.

@@ -3,10 +3,11 @@
 //! **`paging.places`.** A later page waits at its replica behind every request that was sent before it. So if all the reads of
 //! a burst began at once, each would lose its height before its second page came. A pool therefore has a number of *places*
 //! for each subnet, and a long read waits for one, oldest first. There is one more place for each read that ends or gains in a
-//! second, and one fewer for each that gains nothing in one. A read that has waited for nine tenths of its time fails.
+//! second, and one fewer for each that gains nothing in one. A read that has waited for nine tenths of the pool's timeout fails.
 //!
 //! Rivals (rule `paging.rival`) are bounded apart, to a quarter as many, so that they still start while a slow source holds
-//! the places. A rival's first page is asked for only while its trial lasts.
+//! the places. A rival's first page is asked for only while its trial lasts. Each rival makes its source keep another
+//! height, which can push out those of other reads. So when one loses to an attempt whose pages come quickly, the next waits twice as long.
 
 use std::hash::{BuildHasher, RandomState};
 use std::pin::Pin;
@@ -27,6 +28,8 @@ use crate::{Answer, Client, ConnectionPool, Error, Page, Reading, Trouble};
 
 /// How long a read of several pages runs alone, and then how long each rival has to show that its source is faster.
 const TRIAL: Duration = Duration::from_secs(1);
+/// So many pages in a trial are quick.
+const QUICK_PAGES: usize = 4;
 const PLACES_MIN: usize = 8;
 const PLACES_AT_FIRST: usize = 64;
 /// Their pages fill the 32 MiB that a replica queues.
@@ -113,8 +116,9 @@ pub struct Attempt {
 
 #[derive(Default)]
 struct Progress {
-    /// The bytes that it has read since the last trial ended.
+    /// The bytes that it has read since the last trial ended, and in how many answers.
     gained: AtomicUsize,
+    answers: AtomicUsize,
     /// Each clone is work that it is doing meanwhile, for which its source is not to blame.
     other_work: Arc<()>,
 }
@@ -163,11 +167,12 @@ impl Attempt {
     pub(crate) fn count(&self, pages: &[Page]) {
         let bytes = pages.iter().map(|page| page.bytes() + PAGE_GAIN).sum();
         self.progress.gained.fetch_add(bytes, Ordering::Relaxed);
+        self.progress.answers.fetch_add(1, Ordering::Relaxed);
     }
 }
 
 impl ConnectionPool {
-    /// Makes a long read within the timeout, at a height no older than any that the client has seen by now. It starts again
+    /// Makes a long read within `limit`, at a height no older than any that the client has seen by now. It starts again
     /// elsewhere whenever an attempt ends with [`Error::HeightExpired`]. The client is not shown the height.
     ///
     /// A liar can send each page just in time and refuse the last. So a rival runs beside a long read, at each source in turn.
@@ -176,6 +181,7 @@ impl ConnectionPool {
         &self,
         client: &Client,
         subnet: SubnetId,
+        limit: Duration,
         read: impl Fn(Attempt) -> F,
     ) -> Result<T, Error> {
         let (started, places) = (Instant::now(), self.places(subnet).await?);
@@ -193,34 +199,43 @@ impl ConnectionPool {
             Running { read: Box::pin(read), progress, trial }
         };
         let (mut attempts, mut trial_ends) = (vec![start(None)], Instant::now() + TRIAL);
+        let (mut pause, mut next_rival) = (Duration::ZERO, started);
         loop {
             let reads = select_all(attempts.iter_mut().map(|attempt| attempt.read.as_mut()));
-            let ended = timeout_at(started + self.timeout().min(trial_ends - started), reads).await;
+            let ended = timeout_at(started + limit.min(trial_ends - started), reads).await;
             match ended.map(|(result, index, _)| (result, index)) {
                 Ok((Err(Error::HeightExpired(_)), index)) => drop(attempts.remove(index)),
                 Ok((result, _)) => return result.inspect(|_| places.adjust(true)),
                 Err(_) => {}
             }
-            if started.elapsed() >= self.timeout() {
+            if started.elapsed() >= limit {
                 return Err(timed_out(Trouble::SlowPages));
             } else if attempts.is_empty() {
                 attempts.push(start(None));
             } else if Instant::now() < trial_ends {
                 continue;
             } else if attempts.iter().all(|it| Arc::strong_count(&it.progress.other_work) == 1) {
-                places.adjust(end_trial(&mut attempts));
-                attempts.extend(places.take_for_rival().map(|place| start(Some(place))));
+                let (has_gained, was_needless) = end_trial(&mut attempts);
+                places.adjust(has_gained);
+                if was_needless {
+                    pause = 2 * pause.max(TRIAL);
+                    next_rival = Instant::now() + pause;
+                }
+                if Instant::now() >= next_rival || !has_gained {
+                    attempts.extend(places.take_for_rival().map(|place| start(Some(place))));
+                }
             }
             trial_ends = Instant::now() + TRIAL;
         }
     }
 }
 
-/// Drops the rival unless it has won. Returns whether any attempt has gained.
-fn end_trial<F>(attempts: &mut Vec<Running<F>>) -> bool {
+/// Drops the rival unless it has won. Returns whether any attempt has gained, and whether a rival has lost to quick pages.
+fn end_trial<F>(attempts: &mut Vec<Running<F>>) -> (bool, bool) {
     let gains = Vec::from_iter(attempts.iter().map(|it| it.progress.gained.swap(0, Ordering::Relaxed)));
-    if let Some((newest, older)) = gains.split_last() {
-        attempts.pop_if(|it| it.trial.take().is_some() && older.iter().any(|older| *newest <= 2 * older));
-    }
-    gains.iter().any(|gain| *gain > 0)
+    let lost = gains.split_last().and_then(|(newest, older)| {
+        attempts.pop_if(|it| it.trial.take().is_some() && older.iter().any(|older| *newest <= 2 * older))
+    });
+    let answers = attempts.iter().map(|it| it.progress.answers.swap(0, Ordering::Relaxed)).max();
+    (gains.iter().any(|gain| *gain > 0), lost.is_some() && answers >= Some(QUICK_PAGES))
 }

@@ -395,9 +395,13 @@ impl Manager {
 
     /// The WebAssembly that was deployed under this hash.
     pub async fn module(&self, module: &Hash) -> Result<Option<Bytes>, Error> {
-        let mut wasm = Vec::new();
+        // Its hash is what vouches for it. In the client's own name, each outcome that came meanwhile would have a large row read again.
+        let (mut wasm, subnet) = (Vec::new(), self.cell.subnet);
+        let reader = self.client.stand_in(subnet);
         for key in keys::module_rows(self.cell.tenant, module) {
-            let Some(row) = self.get(key).await? else { break };
+            let mut reading = self.pool.read(Some(&reader), subnet, vec![KeyRange::only(key)]).await?;
+            self.client.see(subnet, reading.certificate.header.height);
+            let Some((_, row)) = reading.pages[0].entries.pop() else { break };
             wasm.extend(&row[..]);
             if row.len() < MODULE_BYTES_MAX {
                 break;

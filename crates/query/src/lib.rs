@@ -13,12 +13,13 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod room;
 mod snapshot;
-mod walk;
 mod watch;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use tess_client::{Attempt, Client, ConnectionPool};
 use tess_crypto::Hash;
@@ -29,6 +30,7 @@ use tess_protocol::{CellId, Certificate, Height, Time, Verdict};
 use tess_threads::run_blocking;
 use tokio::sync::Semaphore;
 
+use self::room::Room;
 use self::snapshot::{Fetcher, REQUESTS_AT_ONCE, Snapshot, fits_in};
 pub use self::watch::Watch;
 
@@ -36,8 +38,8 @@ pub use self::watch::Watch;
 const FRESH_ROUNDS_MAX: u32 = 4;
 /// At one height.
 const ROUNDS_MAX: u32 = 200;
-/// How many queries may hold more than a few MiB of rows at once.
-const LARGE_QUERIES_MAX: usize = 8;
+/// For all the rounds at kept heights. The pool's timeout is for each request, and 200 round trips may well take longer.
+const TIME_MAX: Duration = Duration::from_secs(120);
 const MODULES_MAX: usize = 32;
 const REMEMBERED_MAX: usize = 1_024;
 
@@ -72,7 +74,7 @@ pub enum Error {
 pub struct Querier {
     memory: Arc<Mutex<Memory>>,
     cores: Arc<Semaphore>,
-    large: Arc<Semaphore>,
+    room: Arc<Room>,
 }
 
 #[derive(Default)]
@@ -85,8 +87,7 @@ struct Memory {
 impl Default for Querier {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let [cores, large] = [cores, LARGE_QUERIES_MAX].map(|count| Semaphore::new(count).into());
-        Self { memory: Arc::default(), cores, large }
+        Self { memory: Arc::default(), cores: Semaphore::new(cores).into(), room: Arc::default() }
     }
 }
 
@@ -125,20 +126,25 @@ impl Querier {
             }
         }
         // After a lost height the query goes on from the rows that it has found. A rival does not, or it would seem the faster.
-        let found = Mutex::new(wanted.clone());
-        let answer = pool.long_read(client, query.cell.subnet, async |attempt: Attempt| {
-            let wanted = if attempt.is_rival() { wanted.clone() } else { lock(&found).clone() };
-            match self.at_one_height(pool, client, query, &attempt, &wanted, &found).await {
-                Err(Error::Client(error)) => Err(error),
-                ended => Ok(ended),
-            }
-        });
+        let found = Arc::new(Mutex::new(wanted.clone()));
+        let answer = pool.long_read(
+            client,
+            query.cell.subnet,
+            TIME_MAX.max(pool.timeout()),
+            async |attempt: Attempt| {
+                let wanted = if attempt.is_rival() { wanted.clone() } else { lock(&found).clone() };
+                match self.at_one_height(pool, client, query, &attempt, &wanted, found.clone()).await {
+                    Err(Error::Client(error)) => Err(error),
+                    ended => Ok(ended),
+                }
+            },
+        );
         let answer = answer.await??;
         client.see(query.cell.subnet, answer.certificate.header.height);
         Ok(Answer { rounds: rounds + answer.rounds, ..answer })
     }
 
-    /// If the height is lost, `found` is left with the rows that the query has come to.
+    /// `found` has the rows that the oldest attempt has come to. The caller and each attempt have one clone of it.
     async fn at_one_height(
         &self,
         pool: &ConnectionPool,
@@ -146,10 +152,11 @@ impl Querier {
         query: &Query,
         attempt: &Attempt,
         wanted: &[Wanted],
-        found: &Mutex<Vec<Wanted>>,
+        found: Arc<Mutex<Vec<Wanted>>>,
     ) -> Result<Answer, Error> {
-        let mut fetcher = Fetcher::new(attempt, &self.large);
+        let mut fetcher = Fetcher::new(attempt, &self.room);
         let mut snapshot = fetcher.take(query.cell, wanted).await?;
+        let mut is_rival = attempt.is_rival();
         for rounds in 1..=ROUNDS_MAX {
             match attempt.apart(self.run_on(pool, client, query, &mut snapshot)).await? {
                 None => return Err(tess_client::Error::HeightExpired(snapshot.header().height).into()),
@@ -169,9 +176,13 @@ impl Querier {
                     }
                     return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
                 }
-                Some(Err(missed)) => {
-                    if !attempt.is_rival() {
-                        *lock(found) = [snapshot.rows.used(), missed.clone()].concat();
+                Some(Err(mut missed)) => {
+                    if is_rival && Arc::strong_count(&found) == 2 {
+                        // It has outlived the others, and takes over from them.
+                        missed.extend(lock(&found).iter().cloned());
+                        is_rival = false;
+                    } else if !is_rival {
+                        *lock(&found) = [snapshot.rows.used(), missed.clone()].concat();
                     }
                     snapshot.rows.make_room();
                     fetcher.extend(&mut snapshot, missed).await?;

@@ -1,16 +1,15 @@
 //! Fetching ranges of one cell, all at one height.
 
 use futures_util::future::try_join_all;
-use tess_client::{Attempt, CellReading, Client, ConnectionPool, Error, Page, Reading, with_row};
+use tess_client::{Attempt, CellReading, Client, ConnectionPool, Error, Page, Reading, Walk, with_row};
 use tess_execution::query::{Circumstances, ROW_BYTES_MAX, Rows, Wanted};
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::READ_RANGES_MAX;
 use tess_protocol::{CellId, Header, Height, Verdict};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Answer;
-use crate::walk::Walk;
+use crate::room::{Room, Share};
 
 /// One range of a request is left for the cell's row.
 const REQUEST_RANGES_MAX: usize = READ_RANGES_MAX - 1;
@@ -19,8 +18,6 @@ pub(crate) const REQUESTS_AT_ONCE: usize = 8;
 const PAGE_ROWS_MAX: u32 = 2_000;
 /// No more is fetched on a guess. It leaves room beside all that a query may need.
 const HELD_BYTES_MAX: usize = ROW_BYTES_MAX + (16 << 20);
-/// A snapshot that holds more needs one of the querier's few permits.
-const SMALL_BYTES_MAX: usize = 2 << 20;
 
 /// The rows of one cell that have been proven at one height.
 pub(crate) struct Snapshot {
@@ -33,13 +30,12 @@ pub(crate) struct Snapshot {
 /// Fetches more rows for a snapshot whose height a source keeps.
 pub(crate) struct Fetcher<'a> {
     attempt: &'a Attempt,
-    large: &'a Semaphore,
-    permit: Option<SemaphorePermit<'a>>,
+    share: Share<'a>,
 }
 
 impl<'a> Fetcher<'a> {
-    pub(crate) fn new(attempt: &'a Attempt, large: &'a Semaphore) -> Self {
-        Self { attempt, large, permit: None }
+    pub(crate) fn new(attempt: &'a Attempt, room: &'a Room) -> Self {
+        Self { attempt, share: room.share() }
     }
 
     pub(crate) async fn take(&mut self, cell: CellId, wanted: &[Wanted]) -> Result<Snapshot, Error> {
@@ -89,9 +85,7 @@ impl<'a> Fetcher<'a> {
     }
 
     async fn has_room(&mut self, snapshot: &Snapshot) -> bool {
-        if snapshot.rows.bytes() > SMALL_BYTES_MAX && self.permit.is_none() {
-            self.permit = self.attempt.apart(self.large.acquire()).await.ok();
-        }
+        self.attempt.apart(self.share.hold(snapshot.rows.bytes())).await;
         snapshot.rows.bytes() <= HELD_BYTES_MAX
     }
 }

@@ -228,6 +228,8 @@ function write(type: Type, value: any, asKey: boolean): Uint8Array {
     return join([index], inner(type.enum[index][1], contents));
   }
   const [element, length] = "list" in type ? [type.list] : type.array;
+  // A sealed value names its type by an array of none, which is `[]` whatever that type is.
+  if (length === 0 && Array.isArray(value) && value.length === 0) return join();
   expect(element === "u8" ? value instanceof Uint8Array : Array.isArray(value));
   expect(length === undefined || value.length === length);
   const elements = element === "u8" ? value : join(...Array.from(value, (each) => inner(element, each)));

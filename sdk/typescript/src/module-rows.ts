@@ -18,7 +18,12 @@ export async function readModule(
 ): Promise<Uint8Array | undefined> {
   const read = async (row: number) => {
     const key = join(keys.module(tenant, module), row > 0 ? [row] : []);
-    const { pages } = await client.read(subnet, [only(key)], { signal, at: "anyAge", needs: "nothing" });
+    const { pages } = await client.read(subnet, [only(key)], {
+      signal,
+      at: "anyAge",
+      needs: "nothing",
+      isImmutable: true,
+    });
     return pages[0].entries.at(0)?.value;
   };
   const rows = [await read(0)];

@@ -127,6 +127,8 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
   /** Whether the first hedge has had its time. */
   #isLate = false;
   needs: Needs = "time";
+  /** If it has one, no height that the user sees later overtakes it. */
+  fixedFloor?: number;
   /** Whether it has a time limit, until which it waits for a first estimate. */
   protected abstract readonly hasLimit: boolean;
   readonly #times = this.context.timeRequests(this.subnet);
@@ -138,7 +140,7 @@ abstract class FreshRequest<T> extends RangeRequest<T> {
   protected abstract isShown(read: Read): boolean;
 
   protected get seen(): number {
-    return this.context.memory.seen(this.subnet);
+    return this.fixedFloor ?? this.context.memory.seen(this.subnet);
   }
 
   protected override get waitedMs(): number {

@@ -18,8 +18,8 @@ const RESTART_MS = 200;
 
 /** The way to the pages of one try. */
 export interface Pages {
-  /** Whether another try was under way when this one began. */
-  isRival: boolean;
+  /** Whether an earlier try is still under way. */
+  isRival(): boolean;
   /** At a height that the source then keeps. The user has not seen that height. */
   first(ranges: Selection[]): Promise<Read>;
   later(ranges: Selection[], height: number): Promise<Read>;
@@ -129,7 +129,7 @@ export class Rivals<T> {
       return read;
     };
     const result = await this.read({
-      isRival: this.#attempts.size > 1,
+      isRival: () => [...this.#attempts][0] !== attempt,
       first(ranges) {
         const first = new Query(context, subnet, ranges, "Retained");
         [first.first, first.isOneTry] = [attempt.source, true];

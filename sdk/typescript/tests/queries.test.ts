@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import { Cell, Client, InterfaceChanged, keys, only, Reader, type Declaration } from "../src/index.ts";
+import { readModule } from "../src/module-rows.ts";
 import { query, watchQuery } from "../src/query/index.ts";
 import { deploy, network, patient } from "./network.ts";
 import { behindRelays, recorded, rejectReads, type Behaviour } from "./relays.ts";
@@ -330,4 +331,22 @@ test("it calls too deep at the very depth at which a call does", async () => {
     else fits = depth;
   }
   assert.ok(fits > 1000 && isTooDeep < 4096, `${fits}`);
+});
+
+// Bug 4224.
+test("a module is read once, though its user sees a newer height meanwhile", async () => {
+  const { relays } = await throughRelays(listings);
+  const { module } = await client.readCell(listings.id, [], patient());
+  relays.all(async (message, { forward, respond, askAside }) => {
+    if (message[4] !== 5) return forward(message);
+    const answer = (await askAside(message)) as Uint8Array;
+    await listings.call("list", { shows: [] }, patient());
+    relays.client.see(0, client.seen(0));
+    respond(answer.subarray(4));
+  });
+
+  const wasm = await readModule(relays.client, listings.id, module, { signal: AbortSignal.timeout(25_000) });
+  relays.client.disconnect();
+
+  assert.ok(wasm);
 });

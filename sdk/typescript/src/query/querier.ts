@@ -13,15 +13,12 @@ import type { Pages } from "../rivals.ts";
 import type { Verdict } from "../wire.ts";
 import { Program, type Query } from "./program.ts";
 import { Rows, type Wanted } from "./rows.ts";
-import { Fetcher, fitIn, REQUESTS_AT_ONCE, Snapshot } from "./snapshot.ts";
-import { Turns } from "./turns.ts";
+import { Fetcher, fitIn, REQUESTS_AT_ONCE, Room, Snapshot } from "./snapshot.ts";
 
 /** So many times all rows are read afresh at the newest height, which needs no wait for one to be retained. */
 const FRESH_ROUNDS_MAX = 4;
 /** At one height. */
 const ROUNDS_MAX = 200;
-/** How many queries may hold more than a few MiB of rows at once. */
-const LARGE_QUERIES_MAX = 4;
 const [PROGRAMS_MAX, REMEMBERED_MAX] = [32, 1024];
 
 /** A query, and its method as the application knows it. */
@@ -39,7 +36,7 @@ export class Querier {
   readonly #programs = new Map<string, Program>();
   readonly #ofCells = new Map<string, Program>();
   readonly #used = new Map<string, Wanted[]>();
-  readonly #large = new Turns(LARGE_QUERIES_MAX);
+  readonly #room = new Room();
 
   private constructor(private readonly client: Client) {}
 
@@ -76,21 +73,22 @@ export class Querier {
     }
     // After a lost height the query goes on from the rows that it has found. A rival does not, or it would seem the faster.
     const found = { wanted };
-    const work = (pages: Pages) =>
-      this.#atOneHeight(query, pages, pages.isRival ? { wanted } : found, options);
+    const work = (pages: Pages) => this.#atOneHeight(query, pages, wanted, found, options);
     return client.withPages(query.cell.subnet, work, options);
   }
 
-  /** If the height is lost, `found` is left with the rows that the query has come to. */
+  /** `found` has the rows that the oldest try has come to. */
   async #atOneHeight(
     query: Typed,
     pages: Pages,
+    first: Wanted[],
     found: { wanted: Wanted[] },
     options: WaitOptions,
   ): Promise<Ended & { stamp: Stamp }> {
-    const fetcher = new Fetcher(pages, this.#large);
+    const fetcher = new Fetcher(pages, this.#room);
     try {
-      const snapshot = await fetcher.take(query.cell, found.wanted);
+      let wasRival = pages.isRival();
+      const snapshot = await fetcher.take(query.cell, wasRival ? first : found.wanted);
       const { rows, read } = snapshot;
       for (let round = 1; round <= ROUNDS_MAX; round++) {
         let verdict = await this.run(query, snapshot, options);
@@ -98,9 +96,12 @@ export class Querier {
           verdict = (await this.#carryOn(query, pages, snapshot, options)) ?? verdict;
         if (verdict) return { verdict, snapshot, stamp: snapshot.read.stamp };
         if (rows.missed.length === 0) throw new CursorExpired(read.stamp.height);
-        found.wanted = [...rows.used, ...rows.missed];
+        // A rival that has outlived the others takes over from them.
+        const inherited = wasRival && !pages.isRival() ? found.wanted : [];
+        wasRival = pages.isRival();
+        if (!wasRival) found.wanted = [...rows.used, ...rows.missed, ...inherited];
         rows.makeRoom();
-        await fetcher.extend(snapshot, rows.missed);
+        await fetcher.extend(snapshot, [...rows.missed, ...inherited]);
       }
     } finally {
       fetcher.close();

@@ -11,12 +11,13 @@ import type { Pages } from "../rivals.ts";
 import type { Selection } from "../wire.ts";
 import type { Entry, Page } from "../witness.ts";
 import { justAfter, ROW_BYTES_MAX, Rows, type Wanted } from "./rows.ts";
-import type { Turns } from "./turns.ts";
+import { Turns } from "./turns.ts";
 import { walk, type Fetch } from "./walk.ts";
 
 /** No more is fetched on a guess. It leaves room beside all that a query may need. */
 const HELD_BYTES_MAX = ROW_BYTES_MAX + 16 * 2 ** 20;
-/** A snapshot that holds more needs one of the querier's few turns. */
+/** While all of a client's queries hold more, only a few may grow beyond a small size. crates/query/src/room.rs says why. */
+const [SHARED_BYTES_MAX, GROWING_MAX] = [128 * 2 ** 20, 4];
 const SMALL_BYTES_MAX = 2 * 2 ** 20;
 /** One range of a request is left for the cell's row. */
 const REQUEST_RANGES_MAX = RANGES_MAX - 1;
@@ -76,13 +77,20 @@ export class Snapshot {
   }
 }
 
+/** What all of a client's queries hold. */
+export class Room {
+  bytes = 0;
+  readonly growing = new Turns(GROWING_MAX);
+}
+
 /** Fetches more rows for a snapshot whose height a source keeps. It must be closed. */
 export class Fetcher {
   #endTurn?: () => void;
+  #bytes = 0;
 
   constructor(
     private readonly pages: Pages,
-    private readonly large: Turns,
+    private readonly room: Room,
   ) {}
 
   async take(cell: CellId, wanted: Wanted[]): Promise<Snapshot> {
@@ -107,6 +115,7 @@ export class Fetcher {
   }
 
   close(): void {
+    this.room.bytes -= this.#bytes;
     this.#endTurn?.();
   }
 
@@ -129,7 +138,10 @@ export class Fetcher {
   }
 
   async #hasRoom({ rows }: Snapshot): Promise<boolean> {
-    if (rows.bytes > SMALL_BYTES_MAX) this.#endTurn ??= await this.large.take();
+    this.room.bytes += rows.bytes - this.#bytes;
+    this.#bytes = rows.bytes;
+    if (this.room.bytes > SHARED_BYTES_MAX && rows.bytes > SMALL_BYTES_MAX)
+      this.#endTurn ??= await this.room.growing.take();
     return rows.bytes <= HELD_BYTES_MAX;
   }
 }

@@ -1,4 +1,4 @@
-// Fetches the first rows of a long range, many pages at a time. crates/query/src/walk.rs does the same, and says how.
+// Fetches the first rows of a long range, many pages at a time. crates/client/src/walk.rs does the same, and says how.
 
 import { compare, join } from "../bytes.ts";
 import type { Entry } from "../witness.ts";

@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
-use tess_client::{Attempt, Error, Page};
 use tess_protocol::Header;
 use tess_protocol::keys::{KeyRange, Limit};
 use tess_protocol::limits::PAGE_BYTES_MIN;
+
+use crate::{Attempt, Error, Page};
 
 /// How many pages are asked for together. That doubles while they come quickly, and otherwise halves, as on a thin link.
 const WINDOW_MIN: usize = 4;
@@ -18,7 +19,7 @@ const WINDOW_MAX: usize = 256;
 const QUICK: Duration = Duration::from_millis(500);
 
 /// The pages of a range at one height, in its direction.
-pub(crate) struct Walk {
+pub struct Walk {
     header: Header,
     /// They adjoin. Each has its page once that has come, and the page covers all of it.
     parts: VecDeque<(KeyRange, Option<Page>)>,
@@ -28,7 +29,7 @@ pub(crate) struct Walk {
 }
 
 impl Walk {
-    pub(crate) fn new(header: Header, range: KeyRange) -> Self {
+    pub fn new(header: Header, range: KeyRange) -> Self {
         // A request pays its link's budget for an answer of this size.
         let limit = Limit { entries: u32::MAX, bytes: PAGE_BYTES_MIN as u32, ..range.limit };
         let wanted = range.limit.entries as usize;
@@ -36,7 +37,7 @@ impl Walk {
     }
 
     /// The next part of the range with all its rows, until the range's limit has been reached.
-    pub(crate) async fn next(&mut self, attempt: &Attempt) -> Result<Option<(KeyRange, Page)>, Error> {
+    pub async fn next(&mut self, attempt: &Attempt) -> Result<Option<(KeyRange, Page)>, Error> {
         while self.wanted > 0
             && let Some((range, page)) = self.parts.pop_front()
         {
