@@ -1532,6 +1532,7 @@ Nobody else has read these yet.
 |---|---|---|
 | `deploy`, in the TypeScript tests' `network.ts` | It gives `module` in place of `isCurrent`, which now fetches the module for a read (bug 4009). Its cells make the requests that they made before | Not yet checked |
 | The storefront's `liars.test.ts` | Its venues name their modules, for the same reason | Not yet checked |
+| `a_burst_of_long_reads_is_served_with_few_pages_in_vain`, which is new | Its bound rose from two first pages a read to four. It was a guess, and hedges and rivals took a loaded run to 2.03. Without the fix the reads do not end within 100 s | Not yet checked |
 | Old data's `call lots open "vase"` | The name has lost its quotes, which are now text (bug 860) | Not yet checked |
 
 ## Version 18: naming who is gone
