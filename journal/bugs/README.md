@@ -836,3 +836,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4078 | [a new index made a cell that had skipped a release refuse its upgrade](bug-4078-a-new-index-refused-a-skipped-release.md) |
 | 4079 | [`dropped` did not empty the index of an idle cell](bug-4079-a-dropped-index-was-not-emptied.md) |
 | 4262 | [`--accept` kept a retired owner, a dead peer blocked the mending, and a slow subnet passed for restored](bug-4262-three-faults-of-the-gate.md) |
+| 4340 | [busy gateways keep a client from the replicas for longer than a call's wait](bug-4340-busy-gateways-outlast-a-calls-wait.md) (open) |

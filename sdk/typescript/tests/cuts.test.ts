@@ -57,3 +57,14 @@ for (const [name, count, swallowers, opensInCut, limitMs] of [
           assert.equal(answers.length, requests.length, JSON.stringify(scene));
         }
   });
+
+// Bug 4340.
+test("open bug: beside three gateways that say they are busy, no replica is asked within a call's wait", async (t) => {
+  const gateways = Array.from({ length: 3 }, (): Script => [OPENS_MS, "overloaded"]);
+  const scene: Scene = { gateways, replicas: [OPENS_MS, 60], cut: [0, 0], requests: [[0, "call"]] };
+
+  const acts = await simulate(t)(scene, 200_000);
+
+  const [answeredMs] = [...acts].find(([, done]) => done.includes("=0"))!;
+  assert.ok(answeredMs > 30_000, `${answeredMs} ms`);
+});
