@@ -148,6 +148,7 @@ async fn a_lost_call_that_reads_as_pending_gets_its_verdict_whatever_is_called_m
     site.back_up("safe");
     let resend = leave_a_call_pending(&site).await;
     site.restore(&[0], "safe");
+    fs::write(site.path(".tess/nodes/0.0/data/do-not-wait-for-subnet-1"), "").unwrap();
     assert_eq!(site.run(&format!("{resend} --timeout 3")).0, 5);
     site.suffer(&[0], Fault::Start);
     fs::remove_file(in_home(&site, "seen.json")).unwrap();
