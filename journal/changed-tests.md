@@ -1597,3 +1597,10 @@ Nobody else has read these yet. None is a fault test.
 | The two tests of a gateway's sizes | Nine threads have 17,091 places for 17,096, by rounding. Two rows that asserted a gateway with fewer places than it was given are gone, since it now does not start (bug 4081) |
 | `ordinary_http2_connections_use_the_buffers_of_every_worker` | Its settings now give three workers, where they gave four |
 | `leaves_keep_their_bytes_while_laps_gather_them_at_the_start` | It keeps its lengths of up to 8 KiB, under another name. Larger ones have a test of their own |
+
+## Two tests that failed at a load average of 150
+
+| Test | Cause | Change |
+|---|---|---|
+| `prefetching_does_no_more_work_than_gas_pays_for` | It timed blocks by the clock, so it counted other programs' turns | It takes its thread's CPU time. Its limits are the same |
+| `a_slow_query_is_stale_if_its_cell_has_changed…` | Its last write ran during the query that was meant to find the cell unchanged | It waits for that write |

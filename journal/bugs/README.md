@@ -837,3 +837,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4079 | [`dropped` did not empty the index of an idle cell](bug-4079-a-dropped-index-was-not-emptied.md) |
 | 4262 | [`--accept` kept a retired owner, a dead peer blocked the mending, and a slow subnet passed for restored](bug-4262-three-faults-of-the-gate.md) |
 | 4340 | [busy gateways keep a client from the replicas for longer than a call's wait](bug-4340-busy-gateways-outlast-a-calls-wait.md) (open) |
+| 4442 | [the bridge read the row of a key with quotes round it](bug-4442-the-bridge-read-a-quoted-key.md) |

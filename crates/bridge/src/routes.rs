@@ -125,17 +125,13 @@ impl Read {
             !self.is_from_path || map.is_none_or(|map| !has_text(&map.key)),
             r#"this map's keys have text, which a proxy can change in a path. POST {{"cell": CELL, "item": ITEM, "key": KEY}} to /read"#
         );
-        let word = match (&self.key, map) {
-            (Some(Value::String(word)), _) if self.is_from_path => Some(word.clone()),
-            // A word that does not fit as JSON would be tried as text, and `null` would find the user of that name.
-            (Some(key), Some(map)) if let Err(error) = map.encode_key(key) => {
-                anyhow::bail!("that is no key of `{}`: {error}", map.name)
-            }
-            (key, _) => key.as_ref().map(Value::to_string),
-        };
+        let key = self.key.as_ref().map(|key| match key {
+            Value::String(word) if self.is_from_path => Given::Word(word),
+            json => Given::Json(json),
+        });
         let [prefix, from, to] = [&self.prefix, &self.from, &self.to].map(|it| it.as_ref().map(Given::Json));
         let bounds = Bounds { prefix, from, to, limit: self.limit, reverse: self.reverse };
-        Selection::new(interface, item, word.as_deref())?.within(bounds)
+        Selection::new(interface, item, key)?.within(bounds)
     }
 }
 

@@ -151,14 +151,17 @@ pub enum Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    pub fn new(interface: &'a Interface, item: Option<&str>, key: Option<&str>) -> Result<Self> {
+    pub fn new(interface: &'a Interface, item: Option<&str>, key: Option<Given>) -> Result<Self> {
         let Some(name) = item else { return Ok(Self::Everything(interface)) };
         Ok(match (interface.value(name), interface.map(name), key) {
             (Some(value), _, None) => Self::One { key: name.into(), kind: &value.value },
             (Some(_), _, Some(_)) => bail!("`{name}` is one value, not a map, so it takes no key"),
             (_, Some(map), None) => Self::Map { prefix: map.prefix(), map, slice: None },
             (_, Some(map), Some(key)) => {
-                let key = parse(key, |json| map.encode_key(json));
+                let key = match key {
+                    Given::Word(word) => parse(word, |json| map.encode_key(json)),
+                    Given::Json(json) => map.encode_key(json).map_err(Into::into),
+                };
                 Self::One {
                     key: key.with_context(|| format!("that is no key of `{name}`"))?,
                     kind: &map.value,

@@ -63,7 +63,8 @@ pub(crate) async fn run(args: Args, globals: &Globals) -> Result<Exit> {
         loop {
             let interface = session.interface(cell, &module).await?;
             let selection =
-                Selection::new(&interface, args.item.as_deref(), args.key.as_deref())?.within(bounds)?;
+                Selection::new(&interface, args.item.as_deref(), args.key.as_deref().map(Given::Word))?
+                    .within(bounds)?;
             let reading = pool.read_cell(&session.client, cell, &[selection.keys()]).await?;
             // Another module's interface could give the same bytes another meaning.
             if reading.summary.module == module {

@@ -133,6 +133,8 @@ async fn a_slow_query_is_stale_if_its_cell_has_changed_and_is_otherwise_of_a_new
     };
 
     let busy = tokio::select! { answer = ask(&user, &pool, &reads) => answer.unwrap(), () = write => unreachable!() };
+    // The last write may still be under way, and a further one runs after it.
+    user.call("link", &vec![(1_000u32, 0u32)]).await;
     let asked = pool.present(SubnetId(0)).await.unwrap().header.time;
     let quiet = ask(&user, &pool, &reads).await.unwrap();
 
