@@ -1545,7 +1545,7 @@ These await a second reader.
 | The testers' scripts for bug 4002, and for bug 4001 with a leaver | The same. The first now also fails if the nodes go on waiting |
 | The tester's script for bug 4241 | It names the lost subnet as gone, since restored nodes now wait for it |
 | `a_node_of_version_13_sets_its_files_aside…` | The same. It failed because its restored nodes waited for subnet 1, which it leaves stopped ([bug 4000](bugs/bug-4000-a-lost-epoch-stopped-a-subnet.md)). Its demands are the same |
-| `a_call_is_not_pending_once_a_restore_has_lost_it…` | The same, for the same reason |
+| `a_call_is_not_pending_once_a_restore_has_lost_it…` and `a_lost_call_that_reads_as_pending…` | The same, for the same reason |
 | The executor's test network | While a restore is suspected, its nodes take turns as makers, since one maker can no longer end that |
 
 ## Backups, upgrades and local networks, for version 18

@@ -168,6 +168,7 @@ async fn a_call_is_not_pending_once_a_restore_has_lost_it_and_another_has_its_no
     site.back_up("safe");
     let resend = leave_a_call_pending(&site).await;
     site.restore(&[0], "safe");
+    fs::write(site.path(".tess/nodes/0.0/data/do-not-wait-for-subnet-1"), "").unwrap();
     site.suffer(&[0], Fault::Start);
     fs::remove_file(in_home(&site, "seen.json")).unwrap();
 
