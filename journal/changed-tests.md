@@ -1604,3 +1604,7 @@ Nobody else has read these yet. None is a fault test.
 |---|---|---|
 | `prefetching_does_no_more_work_than_gas_pays_for` | It timed blocks by the clock, so it counted other programs' turns | It takes its thread's CPU time. Its limits are the same |
 | `a_slow_query_is_stale_if_its_cell_has_changed…` | Its last write ran during the query that was meant to find the cell unchanged | It waits for that write |
+
+## Beside the refusal of an untried handler
+
+`all_tries_the_last_row_of_a_large_map_and_the_handlers_beside_it` ends with an upgrade whose handler reads the large map. `deploy --all` now refuses that unless it has `--untried`, so that last command has the flag. The two refusals before it are unchanged.

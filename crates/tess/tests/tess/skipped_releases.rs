@@ -194,5 +194,5 @@ async fn all_tries_the_last_row_of_a_large_map_and_the_handlers_beside_it() {
     deploy(&desk, &second(20, "rows < 20"), "large --all", 3, "bad handler");
 
     assert_eq!(desk.json("read small m 0")["value"], 5);
-    deploy(&desk, &second(20, "M.get(&(rows - 1)) == Some(500)"), "large --all", 0, "and 1 other");
+    deploy(&desk, &second(20, "M.get(&(rows - 1)) == Some(500)"), "large --all --untried", 0, "and 1 other");
 }
