@@ -17,4 +17,23 @@
 
 **Cost.** Version 17's bridge, whose keys are right, is refused too, and so is its `tess export`. Bridges must be upgraded first. Creating a named cell reads one more row.
 
-**What is left.** An older bridge that was serving the cell when the network was upgraded has read the row already, and goes on until it stops. Nothing shows which entries it has posted.
+## A bridge that is running already
+
+It has read the lineage, and goes on until it stops. The harm comes only when a newer bridge posts one of its entries. That also happens on a network of version 17, at the very step that the changelog asks for first.
+
+| Option | Verdict |
+|---|---|
+| Stop it by the cell's own row, which is all that it reads in each scan | Every older page and `tess` reads that row too. And stopping it leaves just the open entries that do the harm |
+| Refuse its acknowledgements | It would post for ever, and leave more such entries |
+| Post the open entries under the old keys | A second new bridge would use the new ones |
+| Hold the open entries of every cell of version 17 | Every sound upgrade would stop payments |
+| **Hold them if the folder shows an older bridge** | Chosen |
+
+Stores of versions 16 and 17 are alike, but version 17 notes in its folder each cell that it serves. So when a store is first opened, it keeps a list of the cells that it had called. If one of those has a count, open entries and no note of version 17, its outbox is held until the owner deletes a file.
+This release's notes are not empty, so that serving one outbox does not vouch for the cell's others. They were empty folders at first, which some tools leave out of a copy.
+
+**Tests.** `entries_that_an_older_bridge_may_have_posted_under_other_keys_are_held` and `entries_that_version_17_has_posted_are_not_held`. They age a folder by hand. With the real programs, a bridge of version 16 ran through the upgrade and lost an answer. Its successor charged twice before this change, and now holds the entry. After version 17's bridge it goes on.
+
+**Cost.** A row for each cell that an earlier release has called. An outbox that the older bridge never served is held too, if that bridge had called its cell.
+
+**What is left.** A new bridge with another store cannot tell, and nor can one whose predecessor had neither called the cell nor acknowledged an entry. `entries_that_an_older_bridge_has_posted_are_held_by_one_with_another_store` is expected to fail.

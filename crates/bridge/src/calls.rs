@@ -187,6 +187,10 @@ impl Calls {
             && self.history.has_called_without(&self.store, &self.former, &self.session, cell).await?)
     }
 
+    pub(super) fn was_called_before_version_18(&self, cell: CellId) -> Result<bool> {
+        self.store.was_called_before_version_18(cell)
+    }
+
     /// The answers to an earlier request with this one's key, if there was one.
     fn repeat(&self, request: &CallRequest) -> Result<Option<Answers>, Answer> {
         let Some(key) = &request.key else { return Ok(None) };

@@ -50,6 +50,8 @@ const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
 const CELLS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("cells");
 /// It has no rows. A store has it if the rows of [`CELLS`] are in the form of version 16.
 const SINCE_16: TableDefinition<(), ()> = TableDefinition::new("since_16");
+/// The keys that [`CELLS`] had when a bridge of version 18 or later first opened the store.
+const CALLED_BEFORE_18: TableDefinition<&[u8], ()> = TableDefinition::new("called_before_18");
 /// It has no rows. A store has it if it may have replaced another: it is known to have begun empty, and its operator has not vouched for it.
 const UNVOUCHED: TableDefinition<(), ()> = TableDefinition::new("all_cells");
 
@@ -211,6 +213,10 @@ impl Store {
     pub(super) fn record_of(&self, cell: CellId) -> Result<Option<CellRecord>> {
         let (table, key) = (self.database.begin_read()?.open_table(CELLS)?, encode(&cell));
         table.get(&key[..])?.map(|row| from_row(&key, row.value())).transpose()
+    }
+
+    pub(super) fn was_called_before_version_18(&self, cell: CellId) -> Result<bool> {
+        Ok(self.database.begin_read()?.open_table(CALLED_BEFORE_18)?.get(&encode(&cell)[..])?.is_some())
     }
 
     pub(super) fn is_from_before_version_14(&self) -> Result<bool> {

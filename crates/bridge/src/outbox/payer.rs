@@ -4,6 +4,7 @@
 //! cell of that name it is.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +15,8 @@ use tess_session::home::sync_name;
 
 use crate::config::OutboxConfig;
 
-/// In `DIR/client`. It has a folder for each name, with an empty file for each cell of that name that has been served.
+/// In `DIR/client`. It has a folder for each name, with a file for each cell of that name that has been served.
+/// That is empty only if version 17 made it.
 const SERVED: &str = "outbox-cells";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +54,14 @@ impl Payer {
         self.name.filter(|_| self.nth > 0).unwrap_or_else(|| self.key("", None))
     }
 
+    /// Whether an earlier release that has served this cell from the folder gave its entries other keys, as those before 17 do.
+    /// The cell must have been claimed.
+    pub(super) fn had_other_keys(&self, client_folder: &Path) -> Result<bool> {
+        let Self { name: Some(name), nth: nth @ 1.., .. } = *self else { return Ok(false) };
+        let note = client_folder.join(SERVED).join(name.to_string()).join(nth.to_string());
+        Ok(fs::metadata(&note).with_context(|| format!("cannot read {}", note.display()))?.len() > 0)
+    }
+
     /// Notes that this cell is served, unless a later one of its name has been. A restore has then lost that one, and
     /// nothing in the network says whether this cell stands for it.
     pub(super) fn claim(&self, client_folder: &Path, config: &OutboxConfig) -> Result<()> {
@@ -73,7 +83,9 @@ fn note(folder: &Path, nth: u32) -> std::io::Result<u32> {
     let file = folder.join(nth.to_string());
     if !file.exists() {
         fs::create_dir_all(folder)?;
-        File::create(&file)?;
+        let draft = file.with_extension(format!("draft-{}", std::process::id()));
+        File::create(&draft).and_then(|mut it| it.write_all(b"served\n").and_then(|()| it.sync_all()))?;
+        fs::rename(draft, &file)?;
         file.ancestors().take(3).try_for_each(sync_name)?;
     }
     fs::read_dir(folder)?.try_fold(nth, |latest, file| {

@@ -2,10 +2,12 @@
 //!
 //! That is so if their ids came from the time, as before protocol version 16, or if the settings' name now stands for a cell with
 //! other keys. Only the bridge's folder can show it, since the chain has forgotten.
+//!
+//! An outbox is also held if a bridge from before version 17 may have posted its open entries, under that release's keys.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -37,6 +39,30 @@ pub(super) fn is_from_the_time(key: &[u8]) -> bool {
         .is_some_and(|id| (1_577_836_800_000_000..1 << 53).contains(&(u128::from_be_bytes(*id) >> 64)))
 }
 
+/// It must succeed before [`note`]. `may_have_other_keys` counts only the first time, since later entries are this release's own.
+pub(super) fn take_over(session: &Session, config: &OutboxConfig, may_have_other_keys: bool) -> Result<()> {
+    let file = file_of(session, config);
+    let [is_taken_over, hold] = ["taken-over", "held"].map(|it| file.with_extension(it));
+    let mark = |file: &Path| {
+        fs::create_dir_all(file.with_file_name(""))
+            .and_then(|()| File::create(file))
+            .and_then(|_| file.ancestors().take(2).try_for_each(sync_name))
+            .with_context(|| format!("cannot write {}", file.display()))
+    };
+    if may_have_other_keys && !file.try_exists()? && !is_taken_over.try_exists()? {
+        mark(&hold)?;
+        mark(&is_taken_over)?;
+    }
+    ensure!(
+        !hold.try_exists()?,
+        "nothing is posted. A bridge from before version 17 seems to have served this cell, so an entry that it has posted would now get \
+         another key, and be paid twice. Compare the waiting entries with the webhook's records, and have it answer those that it \
+         knows without acting. Then delete {}",
+        hold.display()
+    );
+    Ok(())
+}
+
 /// It must succeed before a payer's first post, and before the first post of any id from the time. `header` is of their reading.
 pub(super) async fn note(
     session: &Session,
@@ -45,8 +71,7 @@ pub(super) async fn note(
     header: Header,
     has_ids_from_the_time: bool,
 ) -> Result<()> {
-    let name = Hash::of(&encode(&(session.tenant, &config.cell, config.posted_name())));
-    let file = session.home.path().with_file_name(FOLDER).join(name.to_string());
+    let file = file_of(session, config);
     let (network, payer) = (session.pool.network().id, payer.identity());
     let last = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     if let Some(last) = last.filter(|it| it.network == network) {
@@ -71,6 +96,11 @@ pub(super) async fn note(
     // Bridges that share the folder each have a draft of their own.
     let draft = file.with_extension(session.client.public().to_string());
     write(&file, &draft, &posted).with_context(|| format!("cannot write {}", file.display()))
+}
+
+fn file_of(session: &Session, config: &OutboxConfig) -> PathBuf {
+    let name = Hash::of(&encode(&(session.tenant, &config.cell, config.posted_name())));
+    session.home.path().with_file_name(FOLDER).join(name.to_string())
 }
 
 fn read(file: &Path) -> Result<Option<Posted>> {

@@ -37,6 +37,33 @@ impl Shop {
         assert!(orders.as_array().unwrap().iter().all(|it| it[1]["Paid"].is_object()), "{orders}");
     }
 
+    /// Leaves the folder as a bridge of that version would have.
+    fn age_folder_to(&self, version: u8) {
+        let store = Database::open(self.store_file()).unwrap();
+        let change = store.begin_write().unwrap();
+        assert!(change.delete_table(TableDefinition::<&[u8], ()>::new("called_before_18")).unwrap());
+        change.commit().unwrap();
+        fs::remove_dir_all(self.site.path(".tess/client/outboxes")).unwrap();
+        for name in fs::read_dir(self.site.path(".tess/client/outbox-cells")).unwrap() {
+            let note = name.unwrap().path().join("1");
+            fs::remove_file(&note).unwrap();
+            if version == 17 {
+                fs::write(note, "").unwrap();
+            }
+        }
+    }
+
+    /// A bridge of that version has posted Ann's charge, and stopped before it had the answer.
+    async fn left_open_by(version: u8) -> (Self, Hook) {
+        let shop = Shop::new(1).await;
+        let (hook, bridge) = (Hook::of(&shop), shop.bridge());
+        shop.order_of("ann").await;
+        let first = hook.next();
+        drop((bridge, first));
+        shop.age_folder_to(version);
+        (shop, hook)
+    }
+
     /// Returns the file that the warning says to delete.
     async fn holds_its_entries(&self, hook: &Hook) -> String {
         let warning = async || {
@@ -155,14 +182,103 @@ async fn an_older_bridge_cannot_read_the_lineage_of_a_tenant_whose_cells_have_a_
     assert_eq!(decode::<LineageRow>(&moved).unwrap().lineage.unwrap().0[0].network, origin);
 }
 
-/// Bug 2005. The cell makes ids as the SDK did before version 16.
+/// Bug 4015. The hold outlasts a restart, and does not come back once it is lifted.
+#[tokio::test]
+async fn entries_that_an_older_bridge_may_have_posted_under_other_keys_are_held() {
+    let (shop, hook) = Shop::left_open_by(16).await;
+    let bridge = shop.bridge_with("");
+    shop.holds_its_entries(&hook).await;
+    drop(bridge);
+    let bridge = shop.bridge_with("");
+
+    fs::remove_file(shop.site.path(&shop.holds_its_entries(&hook).await)).unwrap();
+
+    let first = hook.next();
+    drop((bridge, first));
+    let _bridge = shop.bridge();
+    hook.next();
+}
+
+/// Bug 4015.
+#[tokio::test]
+async fn entries_that_version_17_has_posted_are_not_held() {
+    let (shop, hook) = Shop::left_open_by(17).await;
+    let _bridge = shop.bridge();
+
+    assert_eq!(hook.next().value["customer"], "ann");
+}
+
+/// What is left of bug 4015.
+#[tokio::test]
+#[should_panic(expected = "the entry was posted")]
+async fn entries_that_an_older_bridge_has_posted_are_held_by_one_with_another_store() {
+    let (shop, hook) = Shop::left_open_by(16).await;
+    let _bridge = shop.bridge_with(" --key another.key");
+
+    shop.holds_its_entries(&hook).await;
+}
+
+/// What is left of bug 4023. The house makes no ids, but the bridge cannot know that of the cells to which it forwards.
+#[tokio::test]
+#[should_panic(expected = "bug 4023")]
+async fn a_lost_call_without_a_key_is_sent_again_if_it_was_forwarded() {
+    let shop = Shop::new(1).await;
+    for (name, folder) in [("house", "testing/cells/lots"), ("lot", "testing/cells/lot")] {
+        fs::write(shop.site.path(&format!("{name}.wasm")), module(folder)).unwrap();
+    }
+    shop.site.json("deploy house.wasm");
+    shop.site.lines("family lot.wasm --creator house");
+    shop.site.back_up("safe");
+    let bridge = shop.bridge();
+    assert_eq!(shop.ask("/call/house/open", &["--data", r#"["vase"]"#]).0, 200);
+    assert_eq!(shop.call("house/open", "key", r#"["clock"]"#).0, 200);
+    drop(bridge);
+
+    shop.restore_from("safe");
+    let _bridge = shop.bridge_with(" --lost-calls resend");
+
+    let status_of = |cell| shop.post("/read", json!({ "cell": cell })).0;
+    eventually("the later call", async || (status_of("lot/clock") == 200).then_some(())).await;
+    assert_eq!(status_of("lot/vase"), 200, "bug 4023");
+}
+
+/// What is left of bug 814.
+#[tokio::test]
+#[should_panic(expected = "bug 814")]
+async fn a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder() {
+    let shop = Shop::new(1).await;
+    let count_after_a_request_to = async |_bridge: Running| {
+        shop.repeat_until(200, "counter/add", "key", "[1]").await;
+        shop.read("counter/count")
+    };
+    let first = count_after_a_request_to(shop.bridge()).await;
+
+    fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+
+    assert_eq!(count_after_a_request_to(shop.bridge_with(" --key another.key")).await, first, "bug 814");
+}
+
+/// Bug 2005.
 #[tokio::test]
 async fn entries_with_ids_from_the_time_are_held_once_a_restore_has_lost_one() {
+    lose_an_id_from_the_time("dated", |_| {}).await;
+}
+
+/// What is left of bug 2005.
+#[tokio::test]
+#[should_panic(expected = "the entry was posted")]
+async fn entries_with_ids_from_the_time_are_held_by_a_bridge_with_a_new_folder() {
+    let forget = |shop: &Shop| fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+    lose_an_id_from_the_time("dated-anew", forget).await;
+}
+
+/// The cell makes ids as the SDK did before version 16.
+async fn lose_an_id_from_the_time(crate_name: &str, after_the_restore: impl Fn(&Shop)) {
     let shop = Shop::new(1).await;
     let hook = Hook::of(&shop);
     let from_the_time = "CHARGES.waiting().insert(&(u128::from(cell::time_us()) << 64)";
     shop.deploy_edited_checkout(
-        "dated",
+        crate_name,
         &[("CHARGES.push(&cell::new_id(&(&customer, pence))", from_the_time)],
         "",
     );
@@ -175,15 +291,28 @@ async fn entries_with_ids_from_the_time_are_held_once_a_restore_has_lost_one() {
 
     shop.restore_from("safe");
     place();
+    after_the_restore(&shop);
     let _bridge = shop.bridge_with(" --key another.key");
 
     fs::remove_file(shop.site.path(&shop.holds_its_entries(&hook).await)).unwrap();
     hook.next();
 }
 
-/// Bug 3073. The settings name a number, which a restore gives to a cell with other keys.
+/// Bug 3073.
 #[tokio::test]
 async fn entries_are_held_if_a_restore_has_lost_the_cell_that_was_served() {
+    lose_the_served_cell(|_, _| {}).await;
+}
+
+/// What is left of bug 3073.
+#[tokio::test]
+#[should_panic(expected = "the entry was posted")]
+async fn entries_of_a_lost_cell_are_held_though_the_settings_now_name_it_in_another_way() {
+    lose_the_served_cell(|shop, number| shop.edit_settings(number, "'renamed'")).await;
+}
+
+/// The settings name a number, which a restore gives to a cell with other keys.
+async fn lose_the_served_cell(after_the_restore: impl Fn(&Shop, &str)) {
     let shop = Shop::new(1).await;
     let hook = Hook::of(&shop);
     shop.site.back_up("safe");
@@ -203,6 +332,7 @@ async fn entries_are_held_if_a_restore_has_lost_the_cell_that_was_served() {
 
     shop.restore_from("safe");
     assert_eq!(open("renamed"), cell);
+    after_the_restore(&shop, &cell.to_string());
     let _bridge = shop.bridge_with(" --key another.key");
 
     fs::remove_file(shop.site.path(&shop.holds_its_entries(&hook).await)).unwrap();
