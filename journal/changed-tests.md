@@ -1608,3 +1608,7 @@ Nobody else has read these yet. None is a fault test.
 ## Beside the refusal of an untried handler
 
 `all_tries_the_last_row_of_a_large_map_and_the_handlers_beside_it` ends with an upgrade whose handler reads the large map. `deploy --all` now refuses that unless it has `--untried`, so that last command has the flag. The two refusals before it are unchanged.
+
+## Sealed fields in short forms
+
+Two of the bridge's tests read the newsletter's readers by a path, which [is now refused](bugs/bug-3080-a-proxy-turned-a-key-into-another-path.md#sealed-fields). They make the same reads with `POST /read`, and assert the same.

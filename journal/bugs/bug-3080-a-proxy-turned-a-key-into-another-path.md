@@ -25,7 +25,7 @@ Other paths were searched for the same fault. `/v1` and the admin ports have onl
 
 **Tests.** `any_text_is_a_key_or_a_person_in_a_body_and_none_is_in_a_path` and `a_member_is_named_in_a_body_and_a_key_means_the_same_in_both_forms_of_a_call`.
 
-**Cost.** Callers of those three forms must change. A server that passes unchecked input where a number belongs can still be sent elsewhere, which SECURITY.md states.
+**Cost.** Callers of those three forms must change. A server that passes unchecked input where a number belongs can still be sent elsewhere, which is a known issue.
 
 ## The short forms that are left
 
@@ -34,3 +34,19 @@ No valid key is changed, so this needs a server that passes on text without pars
 
 Taking the key out of the short form would not end that, since a cell's name or id in a path can be input too. Only removing every short form would, and those are all that version 15's callers have. They stay, and so does the assumption.
 The manual now shows the setting with which nginx passes a path on unchanged. With it, each of those six keys gets 400.
+
+## Sealed fields
+
+Anyone can read any cell from the network, so the only secrets that a rewritten read can give are the sealed fields, which the bridge opens. A short form now refuses any read that could have one.
+
+| Other option | Why not |
+|---|---|
+| Turn the short forms off unless a setting asks for them | It is complete until the setting is made. But it stops every caller that follows the manual, and each would make the setting |
+| Refuse a request that has `Forwarded` or is HTTP/1.0 | A proxy need show neither |
+| Leave the fields sealed in the answer | A caller could take that for an erasure |
+
+**Test.** `no_path_reads_a_sealed_field`.
+
+**Cost.** Callers that read such items by a path must use `POST /read`.
+
+**What is left.** Public items can still be read in the place of others, and text in the place of a cell or a method can make another call. That is now a known issue, and no assumption. `text_in_the_place_of_a_number_reads_no_whole_map` is expected to fail.

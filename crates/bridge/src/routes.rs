@@ -3,13 +3,15 @@
 //! Proxies and HTTP clients rewrite paths: they decode `%2F`, merge slashes and resolve dots. The bridge cannot see that they have,
 //! so it takes in a path nothing that could be a user's text. A program that puts such text there then fails for every user, and
 //! does not work until one of them is called `/bob`.
+//!
+//! A program may still pass on unchecked text where a number belongs. So no path reads a sealed field, and all else is public.
 
 use hyper::{Method, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
-use tess_interface::{Interface, Type};
+use tess_interface::{Interface, Item, Type};
 use tess_session::values::{Bounds, Given, Selection};
 
 use super::answer::Answer;
@@ -18,6 +20,7 @@ const ROUTES: &str = "the bridge has POST /call, /read, /query, /methods, /seali
                       POST /call/CELL/METHOD, GET /read/CELL[/ITEM[/KEY]] and GET /methods/CELL";
 const NO_PERSON: &str = r#"nothing was done, because a proxy can change a name in a path. POST {"person": NAME} to /sealing/key or /sealing/destroy"#;
 const NO_MEMBER: &str = r#"nothing was done, because a proxy can change a name with a `/` in a path. POST it as {"cell": NAME, ..} to /call, /read or /methods"#;
+const NO_SEALED: &str = r#"this has sealed fields, and a proxy can turn another path into this one. POST {"cell": CELL, "item": ITEM, "key": KEY} to /read"#;
 
 pub(super) enum Route {
     Call(Call),
@@ -131,7 +134,21 @@ impl Read {
         });
         let [prefix, from, to] = [&self.prefix, &self.from, &self.to].map(|it| it.as_ref().map(Given::Json));
         let bounds = Bounds { prefix, from, to, limit: self.limit, reverse: self.reverse };
-        Selection::new(interface, item, key)?.within(bounds)
+        let selection = Selection::new(interface, item, key)?;
+        anyhow::ensure!(!self.is_from_path || !has_sealed(&selection), NO_SEALED);
+        selection.within(bounds)
+    }
+}
+
+fn has_sealed(selection: &Selection<'_>) -> bool {
+    match selection {
+        Selection::Everything(interface) => interface.items.iter().any(|item| match item {
+            Item::Value(it) => it.value.has_sealed(),
+            Item::Map(it) => it.value.has_sealed(),
+            _ => false,
+        }),
+        Selection::One { kind, .. } => kind.has_sealed(),
+        Selection::Map { map, .. } => map.value.has_sealed(),
     }
 }
 

@@ -494,7 +494,7 @@ async fn the_bridge_seals_an_address_and_opens_it_for_the_webhook_until_its_key_
     site.expect("sealing destroy bob", 1, "add --confirm");
     assert_eq!(shop.post("/sealing/destroy", json!({ "person": "../Åsa" })).1["destroyed"], true);
     assert_ne!(site.json("sealing key ../Åsa")["key"], key);
-    let shown = shop.read("news")["readers"].to_string();
+    let shown = shop.post("/read", json!({ "cell": "news" })).1["value"]["readers"].to_string();
     assert!(
         shown.contains("planted@example.com") && !shown.contains("example.org") && shown.contains("sealed"),
         "{shown}"

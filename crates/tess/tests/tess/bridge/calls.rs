@@ -531,7 +531,8 @@ async fn a_disk_that_hangs_on_reads_holds_no_request_past_the_timeout() {
     fs::rename(&file, &aside).unwrap();
     assert!(Command::new("mkfifo").arg(&file).status().unwrap().success());
 
-    let read = || shop.ask("/read/news/readers", &["--max-time", "60"]).0;
+    let readers = json!({ "cell": "news", "item": "readers" });
+    let read = || shop.ask("/read", &["--max-time", "60", "--data-binary", &readers.to_string()]).0;
     let repeat = ["--max-time", "60", "--header", "Idempotency-Key: form", "--data-binary", body];
     // The first waits on another thread. The repeat waits on the bridge's own, and so holds up the last.
     let statuses = [read(), shop.ask("/call/news/subscribe", &repeat).0, read()];
@@ -541,5 +542,5 @@ async fn a_disk_that_hangs_on_reads_holds_no_request_past_the_timeout() {
 
     assert!(statuses[0] >= 503 && statuses[1..] == [504; 2], "{statuses:?}");
     shop.repeat_until(200, "news/subscribe", "form", body).await;
-    assert_eq!(shop.read("news/readers").as_array().unwrap().len(), 1);
+    assert_eq!(shop.post("/read", readers).1["value"].as_array().unwrap().len(), 1);
 }

@@ -103,3 +103,31 @@ async fn no_answer_of_a_bridge_a_node_or_a_gateway_may_be_cached() {
         assert_eq!(header_in(&head, "cache-control"), Some("no-store"));
     }
 }
+
+/// Bug 3080. A proxy makes each of these paths out of text that a server has put where an order's number belongs.
+#[tokio::test]
+async fn no_path_reads_a_sealed_field() {
+    let shop = Shop::new(1).await;
+    shop.deploy_newsletter();
+    let _bridge = shop.bridge();
+    let form = json!([{ "person": "ann", "value": "ann@example.org" }]).to_string();
+    assert_eq!(shop.call("news/subscribe", "form", &form).0, 200);
+    let readers = shop.post("/read", json!({ "cell": "news", "item": "readers" })).1["value"].take();
+    assert!(readers.to_string().contains("ann@example.org"), "{readers}");
+    let key = String::from_iter(readers[0][0].to_string().bytes().map(|it| format!("%{it:02X}")));
+
+    for path in ["news", "news/readers", &format!("news/readers/{key}"), "news/welcomes"] {
+        let (status, answer) = shop.ask(&format!("/read/{path}"), &[]);
+        assert!(status == 400 && answer["error"].as_str().unwrap().contains("POST"), "{path}: {answer}");
+    }
+}
+
+/// What is left of bug 3080. A proxy makes this path out of the order `../orders`.
+#[tokio::test]
+#[should_panic(expected = "bug 3080")]
+async fn text_in_the_place_of_a_number_reads_no_whole_map() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+
+    assert_ne!(shop.ask("/read/shop/orders", &[]).0, 200, "bug 3080");
+}
