@@ -838,3 +838,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4262 | [`--accept` kept a retired owner, a dead peer blocked the mending, and a slow subnet passed for restored](bug-4262-three-faults-of-the-gate.md) |
 | 4340 | [busy gateways keep a client from the replicas for longer than a call's wait](bug-4340-busy-gateways-outlast-a-calls-wait.md) (open) |
 | 4442 | [the bridge read the row of a key with quotes round it](bug-4442-the-bridge-read-a-quoted-key.md) |
+| 4480 | [three tenants can take all room for large modules](bug-4480-three-tenants-take-all-room-for-large-modules.md) (open) |

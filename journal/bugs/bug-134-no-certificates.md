@@ -40,3 +40,5 @@ beside a second honest node that is stalled, if they keep payloads out of the ch
 
 **A second tester, on real processes.** With seven nodes, two that gave no true shares and one cut link, two honest nodes got no certificate for 50 s before the fix. Now they serve, and write checkpoints.
 A bare quorum that had to replay 290 MiB stopped at H10's limit and came back in 7.4 s, against 5.5 s before the fix, in one run each. Blackouts and returns under large calls showed no lasting stall, nor did 460 seeds with a lowered limit.
+
+**The test of what is left** is `nodes_that_all_get_no_certificate_keep_no_more_heights_as_time_goes_by`.

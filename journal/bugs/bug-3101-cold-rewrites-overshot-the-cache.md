@@ -59,3 +59,5 @@ The last two rows are one run each, and also have [the slabs](../memory-by-size.
 **What is left.** A changed row still pins the other buckets of its page, which its checkpoint must write again. A budget under 290 MiB can still be passed by half.
 
 **Tests.** `cold_rewrites_that_outrun_the_checkpoints_are_held_before_the_cache_doubles` and `so_they_are_though_every_version_is_held_during_each_checkpoint`.
+
+**The test of what is left** is `cold_rewrites_keep_within_a_small_budget`.

@@ -20,3 +20,5 @@ A call for another release than the cell's would only use up its nonce, so the r
 **Cost.** A day of such calls on disk, and a wait for one more sync where a call has no key. One read before a run's first call to such a cell. After a restore the cell takes no call from the bridge until the owner has chosen.
 
 **What is left.** A call without a key to a module that only forwards to one that makes ids is not kept. Nor is any call that an earlier release made.
+
+**The test of what is left** is `a_lost_call_without_a_key_is_sent_again_if_it_was_forwarded`.

@@ -22,3 +22,5 @@ A page now notes the time of the last block that it has heard of. After a silenc
 **Cost.** One read after each silence, by gates and by buyers who have an order or have lost their account. Others make none, since a whole crowd would.
 
 **What is left.** The gaps rest on the nodes' dates, so clocks that hide the pause hide it from such a page. A gate whose last 3 s alone were lost may not be told either.
+
+**The test of what is left** is "open bug: a page is not told of a restore whose pause slow clocks hide".

@@ -10,3 +10,5 @@ After a snapshot, the replica's thread no longer does that work.
 **The test** is `an_index_that_is_made_at_once_has_each_calls_newest_place`, which checks only its contents. **The tester's script needs 16 free cores, and has not been run since.**
 
 **What is left.** A node still reads and checks every outcome before it listens, on one thread, which is about 600 MB here. Filling the index while it serves would end that, but a repeated call would meanwhile be told that its nonce is used, and not its outcome.
+
+**The test of what is left** is `a_node_reads_no_more_before_it_listens_after_a_rush_than_later`.

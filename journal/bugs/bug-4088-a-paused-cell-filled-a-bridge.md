@@ -11,3 +11,5 @@ The same tester saw `report` time out on a thin link, with two million buyers. I
 **Test.** `cells_that_fill_up_leave_room_for_the_others_of_their_subnet`.
 
 **Cost.** Up to twice as many open calls in memory.
+
+**The test of what is left** is "open bug: all orders are asked for in one read…".

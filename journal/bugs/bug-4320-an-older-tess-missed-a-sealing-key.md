@@ -11,3 +11,5 @@
 **Test.** `a_program_from_before_version_17_cannot_search_a_folder_that_has_packs`.
 
 **What is left.** A keyring of version 17 gets the folder only with its next new key.
+
+**The test of what is left** is `a_keyring_of_version_17_shuts_older_programs_out_though_it_has_had_no_new_key`.

@@ -26,3 +26,5 @@ together can still take the whole trickle. A tenant that requires passes is not 
 **Independent attack.** A gateway rationed the owner's first calls too, which take no place, so the owner of a flooded tenant could reach only four new cells in two minutes
 (`an_owners_first_calls_to_a_flooded_tenant_are_not_rationed`). That is fixed. Guests at one address still get four, even when the flood is over and places are saved up. Gatehouse and any
 tenant with the default quotas meet rule V6 only after 16 GiB of guests' nonces, and rule V7 never.
+
+**The test of what is left** is `a_crowd_of_new_users_gets_in_an_hour_after_a_strangers_keys`.

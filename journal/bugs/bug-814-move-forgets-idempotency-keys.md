@@ -89,7 +89,7 @@ A reader holds a lock beside the store, for which a starting bridge waits. It co
 ## What cannot be fixed
 
 A bridge's inputs are its key, its folder, the network and the request. With a new key in a new folder, all four are the same as for a second bridge whose server happens to send that request, and that one must run it.
-If both the store and the chain have lost a call, all four are as if it had never been made. SECURITY.md states both.
+If both the store and the chain have lost a call, all four are as if it had never been made. The known issues state both.
 
 ## The independent check
 
@@ -103,3 +103,5 @@ No way was found round either case that cannot be fixed. The third that SECURITY
 ## Ending it in the cell
 
 No bridge can notice a repeat that neither its folder nor the chain shows. A cell can, if its caller passes a name for the order. The example `checkout` and the guide now do so. `a_basket_is_charged_once_though_the_store_or_the_chain_or_both_have_lost_it` shows one charge in each case. A cell that names its payments by `new_id` still rests on the bridge's store.
+
+**The test of what is left** is `a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder`. It is a known issue and no assumption, since keys that were kept on the chain would end that case.

@@ -11,3 +11,5 @@
 **Test.** `a_restore_voids_the_passkey_that_a_lost_phones_finder_has_added`.
 
 **Cost.** A restored buyer who had a passkey adds it again.
+
+**The test of what is left** is `a_full_store_takes_every_sign_in`.

@@ -124,6 +124,25 @@ fn a_short_module_that_is_costly_waits_too_and_a_tenant_has_a_share_of_those() {
 }
 
 #[test]
+#[should_panic(expected = "bug 4480")]
+fn three_tenants_leave_room_for_anothers_large_module() {
+    let (mut net, mut tags) = (Net::of(1), 0..);
+    let mut deploy = |tenant| {
+        net.admit(tenant, Quotas::default());
+        let is_taken = |tag: &u32| {
+            let call = net.call(OWNER, manager(0, tenant), DEPLOY, &costly_module(*tag, 10));
+            net.wait(5);
+            matches!(net.verdict(call), Verdict::Replied(_))
+        };
+        tags.by_ref().take_while(is_taken).count()
+    };
+
+    assert!([11, 12, 13].map(|it| deploy(TenantId(it))).iter().all(|taken| *taken > 0));
+
+    assert!(deploy(TenantId(14)) > 0, "bug 4480");
+}
+
+#[test]
 fn bad_parts_are_refused_and_abandoned_ones_are_bounded() {
     let (mut net, wasm) = (Net::of(1), module(3, 14));
     let [first, last]: [ModulePart; 2] = Vec::from_iter(ModulePart::all_of(&wasm)).try_into().unwrap();

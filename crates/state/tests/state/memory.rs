@@ -103,8 +103,15 @@ fn so_they_are_though_every_version_is_held_during_each_checkpoint() {
     rewrite_beside_a_slow_disk(true);
 }
 
-/// Bug 3101. The disk is as slow as can be: a part is written only while execution waits for it.
-fn rewrite_beside_a_slow_disk(holds_versions: bool) {
+/// What is left of bug 3101.
+#[test]
+#[should_panic(expected = "bug 3101")]
+fn cold_rewrites_keep_within_a_small_budget() {
+    assert!(rewrite_beside_a_slow_disk(false) <= 1.0, "bug 3101");
+}
+
+/// Bug 3101. The disk is as slow as can be: a part is written only while execution waits for it. Returns the cache's peak, in budgets.
+fn rewrite_beside_a_slow_disk(holds_versions: bool) -> f64 {
     const BUDGET: usize = 1 << 20;
     let (disk, mut rng) = (MemoryDisk::new(), Rng::with_seed(1));
     let mut model = rows(35_000, &mut rng);
@@ -135,6 +142,7 @@ fn rewrite_beside_a_slow_disk(holds_versions: bool) {
     println!("the cache reached {} KiB", peak >> 10);
     assert!(peak < BUDGET * 7 / 4, "{} KiB", peak >> 10);
     assert_holds(&mut state, 149, &model);
+    peak as f64 / BUDGET as f64
 }
 
 #[test]

@@ -622,3 +622,26 @@ fn a_node_that_gets_too_few_shares_in_time_still_frees_its_batches() {
     assert!(other < 4_000_000, "{}", sim.describe());
     assert!(starved < 4_000_000, "it frees no batches, and holds {starved} bytes");
 }
+
+/// What is left of bug 4080. Both restarts come after a checkpoint, and the second when the outcomes have lapsed.
+#[test]
+#[should_panic(expected = "bug 4080")]
+fn a_node_reads_no_more_before_it_listens_after_a_rush_than_later() {
+    let mut sim = Sim::new(Setup { nodes: 1, real_signatures: false, ..Setup::default() });
+    let (cell, client) = (sim.install_probe(0, 1), sim.new_client());
+    for _ in 0..200 {
+        (0..50).for_each(|_| _ = sim.begin_call(&client, cell, "run", &Vec::<Op>::new()));
+        sim.run_for(SECOND / 10);
+    }
+
+    let [soon, later] = [40, 300].map(|seconds| {
+        sim.run_for(seconds * SECOND);
+        sim.kill([0]);
+        sim.start([0]);
+        let read_bytes = sim.resident_bytes(0);
+        comes_back(&mut sim, 0, 5 * SECOND);
+        read_bytes
+    });
+
+    assert!(soon <= 2 * later, "bug 4080: {soon} bytes, against {later}");
+}

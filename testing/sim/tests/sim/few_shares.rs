@@ -161,6 +161,26 @@ fn a_node_that_no_certificate_reaches_takes_on_no_more() {
     }
 }
 
+/// What is left of bug 134. Each uncertified height keeps a version of the state.
+#[test]
+#[should_panic(expected = "bug 134")]
+fn nodes_that_all_get_no_certificate_keep_no_more_heights_as_time_goes_by() {
+    let (mut sim, cell) = subnet(limited(4));
+    sim.meddle(|sending| {
+        if matches!(sending.message, PeerMessage::HeaderShare(_)) {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    load(&mut sim, cell, 600, BUSY, |_| {});
+
+    let [earlier, later] = [(); 2].map(|()| {
+        sim.run_for(600 * SECOND);
+        uncertified(&sim, 0)
+    });
+
+    assert!(later <= earlier, "bug 134: {earlier} heights, and then {later}");
+}
+
 /// The liar does not vote, so every block needs the starved node, which must keep the batches that it votes for.
 #[test]
 fn a_node_that_no_certificate_reaches_votes_for_no_more_work() {

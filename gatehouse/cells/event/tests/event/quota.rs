@@ -1,15 +1,16 @@
 //! Payments under a quota that is full, or that the operator has lowered below what is stored.
 
 use gatehouse_event::Refusal;
-use gatehouse_event::accounts::{add_passkey, restore, sign_in};
+use gatehouse_event::accounts::{HELD_SINCE, add_passkey, restore, sign_in};
 use gatehouse_event::gates::{admit, set_gate};
-use gatehouse_event::orders::{CHARGES, UNCLEAR_CHARGES, charged};
+use gatehouse_event::orders::{CHARGES, UNCLEAR_CHARGES, charged, recode};
 use gatehouse_event::refunds::{cancel, refund};
 use gatehouse_event::reserve::RESERVE;
 use gatehouse_event::terms::amend;
 use gatehouse_event::venue::Layout;
+use tess_cell::CellId;
 use tess_cell::passkey::{Action, Passkey};
-use tess_kit::{Authenticator, Quotas, User};
+use tess_kit::{Authenticator, Net, Quotas, User};
 
 use crate::festival::{FIELD, Festival, HOUR, buyer, code, office, refused};
 
@@ -138,9 +139,8 @@ fn a_cancellation_over_the_quota_outlasts_a_rejection_of_every_refund() {
     }
 }
 
-/// Bug 870. It voids the codes of a device that is lost.
-#[test]
-fn a_full_store_takes_some_sign_ins_and_still_the_organisers_calls() {
+/// Returns how many of 1,000 sign-ins a store takes that is over its quota.
+fn sign_in_over_the_quota() -> (usize, Net, CellId) {
     let (mut festival, phone) = (Festival::on_sale(1), Authenticator::default());
     let cell = festival.cell;
     festival.order(0, FIELD, &[None]).unwrap();
@@ -156,9 +156,45 @@ fn a_full_store_takes_some_sign_ins_and_still_the_organisers_calls() {
             phone.approve(&terms.site, cell.tenant, &Action::SignIn(session), net.time_us() + 1_000);
         net.call(&office(), sign_in::call(cell, &0, &session, &approval)).is_ok()
     };
-    let count = (0..1_000).take_while(signs_in).count();
+    ((0..1_000).take_while(signs_in).count(), net, cell)
+}
+
+/// Bug 870. It voids the codes of a device that is lost.
+#[test]
+fn a_full_store_takes_some_sign_ins_and_still_the_organisers_calls() {
+    let (count, mut net, cell) = sign_in_over_the_quota();
 
     assert!((300..400).contains(&count), "{count}");
     net.call(&User::owner(), restore::call(cell, &0, &[7; 32])).unwrap();
     net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
+}
+
+/// What is left of bug 870.
+#[test]
+#[should_panic(expected = "bug 870")]
+fn a_full_store_takes_every_sign_in() {
+    assert_eq!(sign_in_over_the_quota().0, 1_000, "bug 870");
+}
+
+/// What is left of bug 4070. The room that no ticket has a share for also pays for the refunds of tickets from before version 18.
+#[test]
+#[should_panic(expected = "bug 4070")]
+fn a_full_store_does_not_run_out_of_the_room_that_all_share() {
+    let (mut festival, owner) = (Festival::on_sale(1), User::owner());
+    festival.order(0, FIELD, &[None]).unwrap();
+    festival.answer_charges(200);
+    exceed_quota_by(&mut festival, 100_000);
+    let Festival { mut net, cell, .. } = festival;
+
+    let restores = |number: &u32| {
+        let device = User::named(&format!("new device {number}"));
+        net.call(&owner, restore::call(cell, &0, &device.key())).is_ok() && {
+            let since = net.entry(cell, &HELD_SINCE, &device.key());
+            net.call(&device, recode::call(cell, &0, &since, &vec![[1; 32]])).is_ok()
+        }
+    };
+    let count = (0..3_000).take_while(restores).count();
+
+    assert!(count > 200, "{count}");
+    assert_eq!(count, 3_000, "bug 4070");
 }
