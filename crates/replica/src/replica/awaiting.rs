@@ -4,10 +4,14 @@
 //! went on in the old epoch. So once a restored node has caught up with the members, it asks the other subnets
 //! for its own subnet's epoch. It goes on when n - f nodes of each have named none that is later. If one proves
 //! a later epoch, the node enters that (`epoch.checked`), and the subnet skips to it (`epoch.skipped`).
+//!
+//! A proof that the node's own final blocks contradict counts as no later epoch, since no wait could lead into it.
+//! A member that it waits for may have left in a later epoch, so it also asks every 10 s meanwhile. Those answers end no wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tess_protocol::epoch::EpochChange;
 use tess_protocol::{Epoch, NodeId, NodeSet, SubnetId, Time};
 
 use super::Replica;
@@ -44,19 +48,28 @@ impl Replica {
     }
 
     /// A node of another subnet knows this as the newest epoch of the replica's own.
-    pub(super) fn on_own_epoch_named(&mut self, from: NodeId, epoch: Epoch) {
-        if self.joining.is_some() && from.subnet != self.me.subnet && epoch <= self.directory.subnet().epoch {
+    pub(super) fn on_own_epoch_named(&mut self, from: NodeId, epoch: Epoch, proof: Option<&EpochChange>) {
+        if self.joining.is_some()
+            && from.subnet != self.me.subnet
+            && (epoch <= self.directory.subnet().epoch || proof.is_some_and(|it| !self.fits_own_chain(it)))
+        {
             self.awaiting.answered.entry(from.subnet).or_default().insert(from.index);
         }
     }
 
     fn awaits_nobody(&mut self, now: Time, why: Joining) -> bool {
         let members = self.consensus.unreached_peers().minus(self.awaiting.gone.members);
+        if !members.is_empty() {
+            self.awaiting.answered.clear();
+        }
         let subnets =
             if why == Joining::Restored && members.is_empty() { self.ask_subnets(now) } else { Vec::new() };
         let is_complete = members.is_empty() && subnets.is_empty();
         if !is_complete && why == Joining::Restored && now >= self.awaiting.log_at {
             self.awaiting.log_at = now + LOG_EVERY;
+            if !members.is_empty() {
+                self.ask_subnets(now);
+            }
             let members = members.iter().map(|index| format!("node {}", NodeId { index, ..self.me }));
             let awaited = Vec::from_iter(members.chain(subnets.iter().map(|it| format!("subnet {it}"))));
             tracing::warn!(

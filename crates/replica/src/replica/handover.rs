@@ -126,7 +126,7 @@ impl Replica {
                 for (subnet, epoch) in listed {
                     self.fetch_change(from, subnet, epoch);
                     if subnet == self.me.subnet {
-                        self.on_own_epoch_named(from, epoch);
+                        self.on_own_epoch_named(from, epoch, None);
                     }
                 }
             }
@@ -141,7 +141,7 @@ impl Replica {
             PeerMessage::EpochChange(change) => {
                 let is_news = self.directory.lacks(change.subnet(), change.config.epoch);
                 if change.subnet() == self.me.subnet {
-                    self.on_own_epoch_named(from, change.config.epoch);
+                    self.on_own_epoch_named(from, change.config.epoch, Some(&change));
                     if is_news {
                         self.on_own_epoch_shown(from, change);
                     }

@@ -112,7 +112,7 @@ impl Replica {
         }
     }
 
-    fn fits_own_chain(&self, change: &EpochChange) -> bool {
+    pub(super) fn fits_own_chain(&self, change: &EpochChange) -> bool {
         let own = [self.store.block(change.certificate.header.height), self.store.newest_block()];
         own.into_iter().flatten().all(|block| change.fits(block))
     }

@@ -173,6 +173,65 @@ fn without_that_epochs_shares_it_waits_until_it_is_told_not_to_and_then_keeps_it
     assert_eq!((add(&mut sim, cell, 1), epochs(&sim)), (106, vec![Epoch::FIRST; 4]));
 }
 
+/// Bug 4461. The second backup is of a chain that went on without the handover, so no wait could lead into that epoch.
+#[test]
+fn it_does_not_wait_for_a_subnet_that_knows_only_another_chains_epoch() {
+    for (seed, lost) in (0..).zip(KINDS) {
+        let Disaster { mut sim, cell, backup, proof, .. } =
+            disaster(seed, 2, lost, Duration::ZERO, Duration::ZERO);
+        let impatient = backup.fork();
+        impatient.open("do-not-wait-for-subnet-1").unwrap();
+        sim.restore(ALL, &impatient);
+        all_serve(&mut sim);
+        assert_eq!(add(&mut sim, cell, 100), 105);
+        let saved = sim.status(0).unwrap().finalized.0;
+        assert!(sim.run_until(200 * SECOND, |sim| sim.metric(0, "tess_checkpoint_height") > saved));
+        let (kept, height) = (sim.backup(0), sim.metric(0, "tess_checkpoint_height"));
+        sim.kill(0..8);
+        sim.forget_history(SubnetId(0), tess_protocol::Height(height).next());
+
+        sim.restore(ALL, &kept);
+
+        show_for(&mut sim, &proof, 5);
+        assert_waiting(&mut sim);
+        sim.start(4..8);
+        all_serve(&mut sim);
+        assert_eq!((add(&mut sim, cell, 1), epochs(&sim)), (106, vec![Epoch::FIRST; 4]));
+    }
+}
+
+/// Bug 4462. The newcomer starts last, since its key folder has the proof here.
+#[test]
+fn it_learns_its_epoch_from_another_subnet_though_a_member_of_the_backup_has_left() {
+    const STAYERS: [usize; 3] = [0, 2, 3];
+    const LEAVER: usize = 8;
+    let mut sim = Sim::new(Setup { subnets: 2, nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    add(&mut sim, cell, 5);
+    let saved = sim.status(0).unwrap().finalized.0;
+    assert!(sim.run_until(200 * SECOND, |sim| sim.metric(0, "tess_checkpoint_height") > saved));
+    let (backup, height) = (sim.backup(0), sim.metric(0, "tess_checkpoint_height"));
+    sim.begin_handover(0, Some(&[1]));
+    let copies = sim.safe_copies();
+    sim.run_for(10 * SECOND);
+    sim.kill(ALL.chain([LEAVER]));
+    sim.put_back(STAYERS, &copies);
+    sim.allow_second_final_block();
+    sim.forget_history(SubnetId(0), tess_protocol::Height(height).next());
+    sim.run_for(5 * SECOND);
+
+    sim.restore(STAYERS, &backup);
+
+    sim.run_for(20 * SECOND);
+    assert_eq!(STAYERS.map(|node| sim.known_epoch(node, 0)), [Epoch(1); 3]);
+    assert!(STAYERS.iter().all(|node| sim.metric(*node, "tess_awaits_members") == 1));
+    sim.restore([1], &backup);
+    all_serve(&mut sim);
+    assert_eq!(add(&mut sim, cell, 100), 105);
+    let far = sim.install_probe(1, 1);
+    assert_eq!(sim.call::<u64>(far, "run", &add_at(cell)), 106);
+}
+
 /// Bug 4300. Subnet 1 has gone back to old safe copies too, so nobody knew of the epoch at the restore.
 #[test]
 #[should_panic(expected = "subnet 1 no longer hears subnet 0")]
