@@ -3,7 +3,7 @@
 //! **`disk.space`.** The *spare* room is what is free, and what garbage takes. Garbage may come to 55% of the live data, but
 //! to no more than half of the spare room, so a tight disk is cleaned harder. Old versions may take a third of the room that
 //! the last checkpoint leaves. If garbage and what is unsaved pass three quarters of the spare room, execution waits while
-//! the cleaner has work. So garbage does not fill a disk, however fast it is made.
+//! the cleaner has work. Nothing reserves the last quarter, so large writes can still fill a disk (bug 4460).
 
 use tess_disk::Disk;
 

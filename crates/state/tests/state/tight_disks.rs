@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use tess_disk::MemoryDisk;
-use tess_state::{Checkpoint, Error, Progress};
+use tess_state::{Checkpoint, Cleaning, Error, Progress};
 
 use crate::model::*;
 use crate::old_format::{has_old_segment, old_store};
@@ -124,4 +124,58 @@ fn old_versions_get_only_a_part_of_a_small_disk() {
     }
 
     assert!((1..4).contains(&held.len()), "{}", held.len());
+}
+
+/// Rewrites 50 MB of large rows, a fifteenth in each block, on a disk of `disk_percent` of their size. As in a node, a checkpoint
+/// begins when memory calls for one, and blocks go on beside it and the cleaner until the store says to wait.
+/// A node that `overdraws` goes on even then (`flow.overdraft`), as it does if each write takes 2 s.
+fn rewrite_large_rows(disk_percent: u64, overdraws: bool) {
+    let (rng, disk) = (&mut Rng::with_seed(5), MemoryDisk::new());
+    let row = |index: u32| (index.reverse_bits().to_be_bytes().to_vec(), vec![0; 30_000]);
+    let (mut model, mut state) = ((0..1_666).map(row).collect::<Model>(), open(&disk, 16 << 20).0);
+    state.set_write_buffer(4 << 20);
+    rewrite(&mut state, &mut model, rng, 1);
+    block(&mut state, 1);
+    disk.set_capacity(Some(disk.bytes_used() * disk_percent / 100));
+
+    let (mut version, mut part, mut step) = (1, None::<Checkpoint>, None::<Cleaning>);
+    while version < 100 {
+        if !state.is_outrun() || (overdraws && state.can_overdraw()) {
+            version += 1;
+            rewrite(&mut state, &mut model, rng, 15);
+            state.commit(version).unwrap();
+            state.release(version - 1);
+        }
+        if let Some(written) = part.take().map(|part| part.write().expect("the disk has room"))
+            && let Progress::More(next) = state.checkpointed(written).unwrap()
+        {
+            part = Some(next);
+        }
+        step.into_iter().for_each(|step| state.cleaned(step.run()));
+        if state.wants_checkpoint() {
+            part = Some(begin_saving(&mut state, version));
+        } else if part.is_none() && state.needs_replaced_room() {
+            part = state.release_files().unwrap();
+        }
+        step = state.next_cleaning();
+    }
+}
+
+#[test]
+fn large_writes_do_not_fill_a_disk_of_over_twice_the_state() {
+    rewrite_large_rows(220, false);
+}
+
+/// Bug 4460, which is open.
+#[test]
+#[should_panic(expected = "the disk has room: Kind(StorageFull)")]
+fn large_writes_do_not_fill_a_disk_that_has_room_for_the_state_and_a_checkpoint() {
+    rewrite_large_rows(170, false);
+}
+
+/// Bug 4460, which is open.
+#[test]
+#[should_panic(expected = "the disk has room: Kind(StorageFull)")]
+fn an_overdraft_does_not_fill_a_disk_of_over_twice_the_state() {
+    rewrite_large_rows(220, true);
 }
