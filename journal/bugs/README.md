@@ -782,6 +782,11 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4059 | [a refund that was paid stayed open until `serve` was restarted](bug-4059-a-paid-refund-stayed-open.md) |
 | 4017 | [a page that woke in an outage showed an old state as current](bug-4017-a-woken-page-showed-an-old-state.md) |
 | 4018 | [a page said "Placing your order…", and dropped it](bug-4018-an-order-was-dropped-in-an-outage.md) |
+| 4280 | [`--lost-calls resend` ran one shop's orders in another](bug-4280-resend-ran-orders-in-another-shop.md) |
+| 4281 | [`--lost-calls resend` destroyed calls that were turned away](bug-4281-resend-destroyed-calls-that-were-turned-away.md) |
+| 4282 | [the changelog's order of upgrading stopped the bridge](bug-4282-a-bridge-could-not-be-upgraded-first.md) |
+| 4283 | [calls just after a cell's upgrade were not kept](bug-4283-calls-just-after-an-upgrade-were-not-kept.md) |
+| 4500 | [two kinds of lost call held nothing up](bug-4500-two-kinds-of-lost-call-held-nothing-up.md) |
 | 4023 | [after a restore, a paid order could be placed again only by paying again](bug-4023-a-lost-order-could-only-be-paid-again.md) |
 | 4024 | [the bridge gave one request another's answer](bug-4024-a-request-got-anothers-answer.md) |
 | 4025 | [going back replaced a buyer's card by an abandoned one](bug-4025-going-back-gave-an-abandoned-card.md) |

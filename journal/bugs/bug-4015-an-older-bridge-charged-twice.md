@@ -15,11 +15,11 @@
 
 **Test.** `an_older_bridge_cannot_read_the_lineage_of_a_tenant_whose_cells_have_a_count`, and `an_upgrade_shuts_out_older_bridges_only_where_a_cell_has_a_count` for the migration.
 
-**Cost.** Version 17's bridge, whose keys are right, is refused too, and so is its `tess export`. Bridges must be upgraded first. Creating a named cell reads one more row.
+**Cost.** Version 17's bridge, whose keys are right, is refused too, and so is its `tess export`. Bridges must be [replaced with the network](bug-4282-a-bridge-could-not-be-upgraded-first.md). Creating a named cell reads one more row.
 
 ## A bridge that is running already
 
-It has read the lineage, and goes on until it stops. The harm comes only when a newer bridge posts one of its entries. That also happens on a network of version 17, at the very step that the changelog asks for first.
+It has read the lineage, and goes on until it stops. The harm comes only when a newer bridge posts one of its entries. That also happens on a network of version 17, when that version's bridge takes over.
 
 | Option | Verdict |
 |---|---|

@@ -31,6 +31,7 @@ use super::disk;
 use super::former::{self, FormerStore};
 use super::freshness;
 use super::history::History;
+use super::identity::Identity;
 use super::lost_calls::LostCalls;
 use super::neighbours::{Question, Reply};
 use super::others::OtherStores;
@@ -43,6 +44,8 @@ use super::upstream::Sessions;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// By this long after a state was read, every replica that still takes calls has reached it.
 const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
+/// The least time between two checks of the module that has run a cell's calls.
+const MODULE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 type AnswerReceiver = watch::Receiver<Option<Answer>>;
 type AnswerSender = watch::Sender<Option<Answer>>;
@@ -55,6 +58,8 @@ pub(super) struct Calls {
     others: OtherStores,
     history: History,
     lost: LostCalls,
+    /// The calls that wait for [`Self::check_module`], which runs for each of these cells.
+    unchecked: RefCell<HashMap<CellId, Vec<OpenCall>>>,
     rooms: Rooms,
     /// The calls under way that have idempotency keys, with the digests and the cells of their requests.
     keyed: RefCell<HashMap<String, (Digest, CellId, AnswerSender)>>,
@@ -105,6 +110,7 @@ impl Calls {
             former,
             history: History::default(),
             lost,
+            unchecked: RefCell::default(),
             rooms: Rooms::default(),
             keyed: RefCell::default(),
         });
@@ -115,6 +121,7 @@ impl Calls {
                 let described = place.calls.cells.describe(&open.call.cell().to_string()).await.ok();
                 let has_key = open.key.is_some();
                 open.may_make_ids = described.as_ref().map_or(has_key, |it| it.module.may_make_ids(has_key));
+                open.identity = described.as_ref().and_then(|it| it.identity.as_deref().cloned());
                 let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
                 place.finish(open, method, sent).await;
             });
@@ -332,9 +339,9 @@ impl Calls {
                 let digest = request.digest_to_store(&args, &self.session.sealing.keyring()?)?;
                 anyhow::Ok(IdempotencyKey { text, digest })
             });
-            Ok((cell.id, cell.module.may_make_ids(request.key.is_some()), method, bytes, key.transpose()?))
+            Ok((cell, method, bytes, key.transpose()?))
         };
-        let (cell, may_make_ids, method, args, key) = match encode().await {
+        let (described, method, args, key) = match encode().await {
             // The request may be for a module that the cell has just been given.
             Err(answer) if answer.status < 500 => {
                 self.cells.forget(&request.cell);
@@ -343,7 +350,9 @@ impl Calls {
             encoded => encoded?,
         };
         let Session { pool, client, .. } = &**self.session;
-        Box::pin(self.lost.require_none(&self.session, &self.store, cell)).await?;
+        let (cell, identity) = (described.id, described.identity.as_deref().cloned());
+        let may_make_ids = described.module.may_make_ids(key.is_some());
+        Box::pin(self.lost.require_none(&self.session, &self.store, cell, identity.as_ref())).await?;
         let (mut lacks_store, mut origin) = (false, None);
         if key.is_some() {
             let lineage = self.history.lineage(&self.session, cell).await?;
@@ -368,7 +377,35 @@ impl Calls {
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         let call = call.map_err(Answer::bad_request)?;
         let record = self.history.note_signed(&call, origin);
-        Ok((OpenCall { may_make_ids, ..OpenCall::new(call, key) }, record, method))
+        Ok((OpenCall { may_make_ids, identity, ..OpenCall::new(call, key) }, record, method))
+    }
+
+    /// The cached module makes no ids, but an upgrade may have come before the call. No answer waits for the check.
+    fn keep_if_upgraded(self: &Rc<Self>, ended: OpenCall) {
+        let (cell, mut unchecked) = (ended.call.cell(), self.unchecked.borrow_mut());
+        if !unchecked.contains_key(&cell) {
+            task::spawn_local(self.clone().check_module(cell));
+        }
+        unchecked.entry(cell).or_default().push(ended);
+    }
+
+    /// One read serves all the calls that had ended when it began.
+    async fn check_module(self: Rc<Self>, cell: CellId) {
+        loop {
+            let calls = self.unchecked.borrow_mut().insert(cell, Vec::new()).unwrap_or_default();
+            if calls.is_empty() {
+                return drop(self.unchecked.borrow_mut().remove(&cell));
+            }
+            if let Ok(hash) = self.session.module_of(cell).await
+                && let Ok(module) = self.cells.module(cell, hash).await
+            {
+                for ended in calls.into_iter().filter(|it| module.may_make_ids(it.key.is_some())) {
+                    self.lost.note_kept(&self.session, &ended);
+                    drop(self.store.keep(ended));
+                }
+            }
+            sleep(MODULE_CHECK_INTERVAL).await;
+        }
     }
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
@@ -520,7 +557,9 @@ impl Place {
                     drop(calls.store.write(open.clone(), None));
                 }
                 None => {
-                    if Box::pin(calls.lost.look(&calls.session, &calls.store, call.cell())).await.is_ok() {
+                    let look =
+                        calls.lost.look(&calls.session, &calls.store, call.cell(), open.identity.as_ref());
+                    if Box::pin(look).await.is_ok() {
                         Box::pin(calls.fill_gaps_before(call)).await;
                     }
                 }
@@ -538,7 +577,7 @@ impl Place {
     }
 
     /// Returns whether the request has ended with the call.
-    async fn end(&self, open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
+    async fn end(&self, mut open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
         let call = &open.call.clone();
         // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
         if verdict == Some(Verdict::Failed(Failure::other_types())) {
@@ -546,11 +585,19 @@ impl Place {
                 .await;
             return false;
         }
-        let is_kept = open.may_make_ids && matches!(verdict, Some(Verdict::Replied(_)));
-        let written = self.calls.store.end(open, answer.clone(), is_kept);
-        if is_kept {
-            self.calls.session.client.leave_lost_nonces(call.cell(), true);
+        // The first steps of an unfinished call stand.
+        let has_effect =
+            matches!(verdict, Some(Verdict::Replied(_) | Verdict::Failed(Failure::Unfinished(_))));
+        if has_effect && open.identity.is_none() {
+            open.identity = Box::pin(Identity::of(&self.calls.session, call.cell())).await.ok().flatten();
         }
+        let is_kept = has_effect && open.may_make_ids;
+        if is_kept {
+            self.calls.lost.note_kept(&self.calls.session, &open);
+        } else if has_effect {
+            self.calls.keep_if_upgraded(open.clone());
+        }
+        let written = self.calls.store.end(open, answer.clone(), is_kept);
         if is_kept || self.key.is_some() {
             self.await_store(call, written).await;
         }

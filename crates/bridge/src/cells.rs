@@ -9,7 +9,7 @@ use std::hash::Hash;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join, try_join_all};
 use tess_interface::{Interface, Item};
 use tess_protocol::{CellId, SubnetId};
 use tess_session::outcomes::Method;
@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::freshness::Freshness;
+use super::identity::Identity;
 use super::upstream::Sessions;
 
 /// How long a name may go on standing for a cell that it no longer names.
@@ -36,6 +37,8 @@ pub(super) struct Cells {
 #[derive(Clone)]
 pub(super) struct Described {
     pub(super) id: CellId,
+    /// `None` if the cell is being deleted.
+    pub(super) identity: Option<Rc<Identity>>,
     pub(super) module: Rc<Module>,
 }
 
@@ -74,7 +77,9 @@ impl Cells {
     async fn load(&self, name_or_id: &str) -> Result<Described, Answer> {
         let look_up = async || {
             let id = self.session.cell(name_or_id).await?;
-            Ok(Described { id, module: self.module(id, self.session.module_of(id).await?).await? })
+            let (hash, identity) = join(self.session.module_of(id), Identity::of(&self.session, id)).await;
+            let module = self.module(id, hash?).await?;
+            Ok(Described { id, identity: identity?.map(Rc::new), module })
         };
         let load = async {
             match look_up().await {

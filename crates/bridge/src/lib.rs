@@ -16,6 +16,7 @@ mod former;
 mod freshness;
 mod history;
 mod http;
+mod identity;
 mod lost_calls;
 mod neighbours;
 mod others;
@@ -115,7 +116,8 @@ pub async fn serve(
     if let Some(choice) = options.lost_calls {
         lost_calls::decide(choice, &session, &cells, &store).await?;
     }
-    let calls = Calls::resume(session.clone(), cells.clone(), store, former, LostCalls::new(config))?;
+    let lost = LostCalls::new(config, &store)?;
+    let calls = Calls::resume(session.clone(), cells.clone(), store, former, lost)?;
     task::spawn_local(neighbours::answer_questions(store_file, calls.clone()));
     let outboxes =
         config.outboxes.iter().map(|it| Outbox::new(it, session.clone(), cells.clone(), calls.clone()));

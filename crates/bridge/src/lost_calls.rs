@@ -5,7 +5,7 @@
 //! bridge signs nothing for such a cell until its owner has chosen.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,9 +17,12 @@ use tess_session::Session;
 use super::answer::Answer;
 use super::cells::Cells;
 use super::config::Config;
-use super::store::{KeptCall, Store};
+use super::identity::Identity;
+use super::store::{KeptCall, OpenCall, Store};
 
 const READS_AT_ONCE: usize = 256;
+const RENUMBERED: &str = "A call can run only under the number that it was signed for. Deploy the lost cells in their first order, \
+    after another restore if need be, and start the bridge with `--lost-calls resend`. Or give the calls up with `--lost-calls discard`";
 
 /// The owner's word on the calls that are lost when the bridge starts.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,16 +32,49 @@ pub enum LostCallsChoice {
 }
 
 pub(super) struct LostCalls {
-    /// The methods that acknowledge outboxes' entries. Such a call is no reason to wait, since its entry is posted again.
-    acknowledgements: HashSet<String>,
+    /// Each outbox's cell, as the settings name it, and the method that acknowledges its entries.
+    acknowledgements: Vec<(String, String)>,
     /// The cells that have been shown to lack no other call.
     whole: RefCell<HashSet<CellId>>,
+    /// The numbers under which each named cell has had calls kept.
+    numbers: RefCell<HashMap<Identity, Vec<CellId>>>,
 }
 
 impl LostCalls {
-    pub(super) fn new(config: &Config) -> Self {
-        let acknowledgements = config.outboxes.iter().map(|it| it.acknowledge.clone()).collect();
-        Self { acknowledgements, whole: RefCell::default() }
+    pub(super) fn new(config: &Config, store: &Store) -> Result<Self> {
+        let acknowledgements =
+            config.outboxes.iter().map(|it| (it.cell.clone(), it.acknowledge.clone())).collect();
+        let lost = Self { acknowledgements, whole: RefCell::default(), numbers: RefCell::default() };
+        for cell in store.cells_with_kept_calls()? {
+            let mut kept = store.kept_calls(cell, Nonce(0))?;
+            for end in [kept.next(), kept.next_back()].into_iter().flatten() {
+                lost.note_number(cell, end?.identity.as_ref());
+            }
+        }
+        Ok(lost)
+    }
+
+    pub(super) fn note_kept(&self, session: &Session, kept: &OpenCall) {
+        session.client.leave_lost_nonces(kept.call.cell(), true);
+        self.note_number(kept.call.cell(), kept.identity.as_ref());
+    }
+
+    fn note_number(&self, cell: CellId, identity: Option<&Identity>) {
+        let mut numbers = self.numbers.borrow_mut();
+        if let Some(identity) = identity.filter(|it| it.is_unique())
+            && !numbers.get(identity).is_some_and(|it| it.contains(&cell))
+        {
+            numbers.entry(identity.clone()).or_default().push(cell);
+        }
+    }
+
+    /// Such a call is no reason to wait, since its entry is posted again.
+    fn is_acknowledgement(&self, KeptCall { call, key, identity, .. }: &KeptCall) -> bool {
+        let name = identity.as_ref().and_then(|it| it.name.as_ref());
+        let is_its_cell =
+            |cell: &String| name == Some(cell) || cell.parse().is_ok_and(|it: CellId| it == call.cell());
+        key.is_none()
+            && self.acknowledgements.iter().any(|(cell, method)| method == call.method() && is_its_cell(cell))
     }
 
     /// Unless it fails, new calls and fillers may take the cell's unused nonces.
@@ -47,22 +83,44 @@ impl LostCalls {
         session: &Session,
         store: &Store,
         cell: CellId,
+        identity: Option<&Identity>,
     ) -> Result<(), Answer> {
         let is_whole = self.whole.borrow().contains(&cell);
-        if is_whole { Ok(()) } else { self.look(session, store, cell).await }
+        if is_whole { Ok(()) } else { self.look(session, store, cell, identity).await }
     }
 
     /// The same, whatever an earlier look has shown. It is for a cell whose call waits, as it would behind lost nonces.
-    pub(super) async fn look(&self, session: &Session, store: &Store, cell: CellId) -> Result<(), Answer> {
+    pub(super) async fn look(
+        &self,
+        session: &Session,
+        store: &Store,
+        cell: CellId,
+        identity: Option<&Identity>,
+    ) -> Result<(), Answer> {
+        let hold = |why: String| {
+            self.whole.borrow_mut().remove(&cell);
+            Err(Answer::error(StatusCode::SERVICE_UNAVAILABLE, format!("nothing was sent, because {why}")))
+        };
+        let numbers = identity.and_then(|it| self.numbers.borrow().get(it).cloned()).unwrap_or_default();
+        for former in numbers.into_iter().filter(|it| *it != cell) {
+            for kept in store.kept_calls(former, Nonce(0))? {
+                let kept = kept?;
+                if kept.identity.as_ref() == identity && !self.is_acknowledgement(&kept) {
+                    return hold(format!(
+                        "a restore has lost calls of this bridge to this cell, whose payments may have been made. \
+                         It was {former} then, and is {cell} now. {RENUMBERED}"
+                    ));
+                }
+            }
+        }
         let next = first_lost(session, store, cell).await?;
         for kept in next.map(|next| store.kept_calls(cell, next)).transpose()?.into_iter().flatten() {
-            if !self.acknowledgements.contains(kept?.call.method()) {
-                self.whole.borrow_mut().remove(&cell);
-                let why = format!(
-                    "nothing was sent, because a restore has lost calls of this bridge to cell {cell}, whose payments may have been made. \
-                     Start the bridge once with `--lost-calls resend` to run them again with the same ids, or with `--lost-calls discard`"
-                );
-                return Err(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
+            if !self.is_acknowledgement(&kept?) {
+                return hold(format!(
+                    "a restore has lost calls of this bridge to cell {cell}, whose payments may have been made. \
+                     Start the bridge once with `--lost-calls resend` to run them again with the same ids, or with `--lost-calls discard`. \
+                     After `resend` this lasts until they have run. If they are turned away, mend the cause, and start it so again"
+                ));
             }
         }
         if next.is_some() {
@@ -100,18 +158,41 @@ pub(super) async fn decide(
     cells: &Cells,
     store: &Store,
 ) -> Result<()> {
-    let look = async |cell| anyhow::Ok(first_lost(session, store, cell).await?.map(|next| (cell, next)));
+    let look = async |cell: CellId| {
+        session.catch_up(cell.subnet).await?;
+        anyhow::Ok((cell, Identity::of(session, cell).await?, first_lost(session, store, cell).await?))
+    };
     let found = stream::iter(store.cells_with_kept_calls()?).map(look).buffer_unordered(READS_AT_ONCE);
     let found: Vec<_> =
         found.try_collect().await.context("nothing was done, because --lost-calls must read each cell")?;
     let open = BTreeSet::from_iter(store.open_calls()?.iter().map(|it| (it.call.cell(), it.call.nonce())));
-    for (cell, next) in found.into_iter().flatten() {
-        let mut lost: Vec<KeptCall> = store.kept_calls(cell, next)?.collect::<Result<_>>()?;
+    for (cell, identity, next) in found {
+        let is_lost = |it: &KeptCall| {
+            next.is_some_and(|next| it.call.nonce() >= next)
+                || it.identity.is_some() && it.identity != identity
+        };
+        let lost = store.kept_calls(cell, Nonce(0))?.filter(|it| it.as_ref().map_or(true, is_lost));
+        let mut lost: Vec<KeptCall> = lost.collect::<Result<_>>()?;
+        if lost.is_empty() {
+            continue;
+        }
         if choice == LostCallsChoice::Discard {
             store.discard(&lost)?;
             tracing::warn!(target: "tess::bridge", "discarded {} lost calls to cell {cell}", lost.len());
             continue;
         }
+        let stranger = lost.iter().find(|it| it.identity.is_none() || it.identity != identity);
+        let (Some(next), None) = (next, stranger) else {
+            let then = stranger.and_then(|it| it.identity.as_ref());
+            tracing::warn!(
+                target: "tess::bridge",
+                "{} calls to cell {cell} are kept, and not sent. They were for {}, and that number now stands for {}. {RENUMBERED}",
+                lost.len(),
+                then.map_or("a cell that could not be read".into(), Identity::to_string),
+                identity.map_or("no cell".into(), |it| it.to_string()),
+            );
+            continue;
+        };
         let described =
             cells.describe(&cell.to_string()).await.map_err(|it| anyhow::anyhow!("{}", it.json.trim()))?;
         let fits = |call: &SignedCall| {

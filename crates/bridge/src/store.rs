@@ -30,6 +30,7 @@ use tokio::sync::oneshot;
 pub(super) use self::kept_calls::KeptCall;
 pub(super) use self::summary::{Summary, target_of};
 use super::answer::Answer;
+use super::identity::Identity;
 use super::request::Digest;
 
 /// Each [`OpenCall`], by its id.
@@ -76,11 +77,14 @@ pub(super) struct OpenCall {
     /// Whether signing it anew could change the name of a payment. If so, it is kept once it has replied.
     #[borsh(skip)]
     pub(super) may_make_ids: bool,
+    /// The cell that its number stood for.
+    #[borsh(skip)]
+    pub(super) identity: Option<Identity>,
 }
 
 impl OpenCall {
     pub(super) fn new(call: SignedCall, key: Option<IdempotencyKey>) -> Self {
-        Self { call, key, accepted: None, asked_until: None, may_make_ids: false }
+        Self { call, key, accepted: None, asked_until: None, may_make_ids: false, identity: None }
     }
 }
 
@@ -131,7 +135,7 @@ impl Clock {
 
 struct Change {
     call: Option<(OpenCall, Option<Answer>)>,
-    is_kept: bool,
+    kept: Option<OpenCall>,
     record: Option<(CellId, CellRecord)>,
     synced: oneshot::Sender<()>,
 }
@@ -253,7 +257,7 @@ impl Store {
 
     /// Without an answer it adds the call, and with one it ends it. The future is ready once that is on the disk.
     pub(super) fn write(&self, open: OpenCall, answer: Option<Answer>) -> impl Future<Output = ()> + use<> {
-        self.change(Some((open, answer)), false, None)
+        self.change(Some((open, answer)), None, None)
     }
 
     /// Ends a call, and may keep it for as long as an answer.
@@ -263,27 +267,33 @@ impl Store {
         answer: Answer,
         is_kept: bool,
     ) -> impl Future<Output = ()> + use<> {
-        self.change(Some((open, Some(answer))), is_kept, None)
+        let kept = is_kept.then(|| open.clone());
+        self.change(Some((open, Some(answer))), kept, None)
+    }
+
+    /// Keeps a call that has already ended.
+    pub(super) fn keep(&self, ended: OpenCall) -> impl Future<Output = ()> + use<> {
+        self.change(None, Some(ended), None)
     }
 
     /// Adds a call that has just been signed, together with its cell's record.
     pub(super) fn add(&self, open: OpenCall, record: CellRecord) -> impl Future<Output = ()> + use<> {
         let cell = open.call.cell();
-        self.change(Some((open, None)), false, Some((cell, record)))
+        self.change(Some((open, None)), None, Some((cell, record)))
     }
 
     pub(super) async fn note(&self, cell: CellId, record: CellRecord) {
-        self.change(None, false, Some((cell, record))).await;
+        self.change(None, None, Some((cell, record))).await;
     }
 
     fn change(
         &self,
         call: Option<(OpenCall, Option<Answer>)>,
-        is_kept: bool,
+        kept: Option<OpenCall>,
         record: Option<(CellId, CellRecord)>,
     ) -> impl Future<Output = ()> + use<> {
         let (synced, is_synced) = oneshot::channel();
-        _ = self.changes.send(Change { call, is_kept, record, synced });
+        _ = self.changes.send(Change { call, kept, record, synced });
         async {
             if is_synced.await.is_err() {
                 future::pending().await
@@ -371,7 +381,7 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
             }
         }
     }
-    let kept = changes.iter().filter(|it| it.is_kept).flat_map(|it| &it.call).map(|(open, _)| open);
+    let kept = changes.iter().flat_map(|it| &it.kept);
     kept_calls::keep(&transaction, kept, now_s)?;
     Ok(transaction.commit()?)
 }

@@ -1,4 +1,4 @@
-//! The signed calls that have replied and may have made ids, kept for as long as answers are.
+//! The signed calls that have taken effect and may have made ids, kept for as long as answers are.
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +9,7 @@ use super::{
     ANSWER_LIFETIME, BY_AGE, EXTRA_EXPIRIES_MAX, IdempotencyKey, OPEN, OpenCall, Store, begin, from_row,
     to_row,
 };
+use crate::identity::Identity;
 
 /// Each [`KeptCall`], by its cell and its nonce.
 const KEPT: TableDefinition<(&[u8], u64), &[u8]> = TableDefinition::new("kept");
@@ -18,7 +19,9 @@ const KEPT_BY_AGE: TableDefinition<(u64, &[u8], u64), ()> = TableDefinition::new
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct KeptCall {
     pub(crate) call: SignedCall,
-    key: Option<IdempotencyKey>,
+    pub(crate) key: Option<IdempotencyKey>,
+    /// The cell that ran it, unless that could not be read.
+    pub(crate) identity: Option<Identity>,
     replied_s: u64,
 }
 
@@ -50,11 +53,11 @@ impl Store {
         Ok(transaction.commit()?)
     }
 
-    /// Makes these calls open again, together with the fillers for the nonces between them.
+    /// Makes these calls open again, together with the fillers for the nonces between them. They stay kept, since the
+    /// replicas may turn them away.
     pub(crate) fn reopen(&self, kept: Vec<KeptCall>, fillers: Vec<SignedCall>) -> Result<()> {
         let transaction = begin(&self.database)?;
         for it in &kept {
-            remove(&transaction, it)?;
             // The new answer has a lifetime of its own.
             if let Some(key) = &it.key {
                 transaction.open_table(BY_AGE)?.remove((it.replied_s, &*key.text))?;
@@ -86,10 +89,18 @@ pub(super) fn keep<'a>(
 ) -> Result<()> {
     let (mut kept, mut by_age) = (transaction.open_table(KEPT)?, transaction.open_table(KEPT_BY_AGE)?);
     let mut expiries_max = EXTRA_EXPIRIES_MAX;
-    for OpenCall { call, key, .. } in calls {
+    for OpenCall { call, key, identity, .. } in calls {
         let (cell, Nonce(nonce)) = (encode(&call.cell()), call.nonce());
-        let row = to_row(&cell, &KeptCall { call: call.clone(), key: key.clone(), replied_s: now_s });
-        kept.insert((&cell[..], nonce), &row[..])?;
+        let row = to_row(
+            &cell,
+            &KeptCall { call: call.clone(), key: key.clone(), identity: identity.clone(), replied_s: now_s },
+        );
+        // A call that is sent again has a new lifetime. A damaged row is only being replaced, and must not stop the store.
+        if let Some(earlier) = kept.insert((&cell[..], nonce), &row[..])?
+            && let Ok(earlier) = from_row::<KeptCall>(&cell, earlier.value())
+        {
+            by_age.remove((earlier.replied_s, &cell[..], nonce))?;
+        }
         by_age.insert((now_s, &cell[..], nonce), ())?;
         expiries_max += 1;
     }

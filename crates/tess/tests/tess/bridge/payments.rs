@@ -22,6 +22,11 @@ impl Shop {
         Running::start(self.site.command(&format!("bridge --config bridge.toml{flags}")).stderr(log))
     }
 
+    fn assert_is_held(&self, path: &str, args: &str) {
+        let (status, held) = self.ask(&format!("/call/{path}"), &["--data", args]);
+        assert!(status == 503 && held["error"].as_str().unwrap().contains("--lost-calls"), "{status} {held}");
+    }
+
     async fn order_of(&self, customer: &str) -> Value {
         self.repeat_until(200, "shop/place", customer, &json!([customer, 500]).to_string()).await["value"]
             .take()
@@ -135,6 +140,147 @@ async fn a_bridge_that_ran_through_the_restore_leaves_the_lost_nonces_unused() {
     assert_eq!(shop.order_of("ann").await, 1);
     shop.settle().await;
     assert_eq!(shop.provider.charges.lock().unwrap().len(), 1);
+}
+
+/// Bug 4281.
+#[tokio::test]
+async fn lost_calls_stay_kept_when_the_replicas_turn_them_away() {
+    let shop = Shop::new(1).await;
+    let bridge = shop.bridge();
+    shop.site.back_up("safe");
+    shop.order_of("ann").await;
+    shop.settle().await;
+    drop(bridge);
+    shop.restore_from("safe");
+    shop.site.json("suspend 1");
+    let bridge = shop.bridge_with(" --lost-calls resend");
+    shop.repeat_until(502, "shop/place", "ann", r#"["ann", 500]"#).await;
+    shop.site.json("resume 1");
+    shop.assert_is_held("shop/place", r#"["ann", 500]"#);
+    drop(bridge);
+
+    let _bridge = shop.bridge_with(" --lost-calls resend");
+
+    assert_eq!(shop.order_of("ann").await, 1);
+    shop.assert_each_paid_once(&["ann"]).await;
+}
+
+/// Bug 4280. North's number goes to another shop, then to none, and at last to north again.
+#[tokio::test]
+async fn lost_calls_run_only_in_the_cell_that_they_were_for() {
+    let shop = Shop::new(1).await;
+    let open =
+        |name| shop.site.json(&format!("deploy checkout.wasm --name {name} --init {}", shop.bridge_key()));
+    let (order, bridge) = (r#"["ann", 500]"#, shop.bridge());
+    shop.site.back_up("safe");
+    _ = ["south", "north"].map(open);
+    shop.repeat_until(200, "north/place", "ann", order).await;
+    drop(bridge);
+
+    for names in [&["north", "south"][..], &["north"]] {
+        shop.restore_from("safe");
+        names.iter().copied().for_each(|name| _ = open(name));
+        let _bridge = shop.bridge_with(" --lost-calls resend");
+
+        shop.assert_is_held("north/place", order);
+        assert_eq!(shop.call("north/place", "ann", order).0, 502);
+        assert!(fs::read_to_string(shop.site.path("bridge.log")).unwrap().contains("They were for `north`"));
+    }
+
+    shop.restore_from("safe");
+    _ = ["south", "north"].map(open);
+    let _bridge = shop.bridge_with(" --lost-calls resend");
+    assert_eq!(shop.repeat_until(200, "north/place", "ann", order).await["value"], 1);
+}
+
+/// Bug 4280.
+#[tokio::test]
+async fn a_cell_with_another_number_goes_on_once_its_lost_calls_are_discarded() {
+    let shop = Shop::new(1).await;
+    let open =
+        |name| shop.site.json(&format!("deploy checkout.wasm --name {name} --init {}", shop.bridge_key()));
+    let bridge = shop.bridge();
+    shop.site.back_up("safe");
+    _ = ["south", "north"].map(open);
+    shop.repeat_until(200, "north/place", "ann", r#"["ann", 500]"#).await;
+    drop(bridge);
+    shop.restore_from("safe");
+    open("north");
+
+    let _bridge = shop.bridge_with(" --lost-calls discard");
+
+    assert_eq!(shop.repeat_until(200, "north/place", "bob", r#"["bob", 500]"#).await["value"], 1);
+}
+
+/// Bug 4283.
+#[tokio::test]
+async fn a_call_is_kept_though_its_cell_has_only_just_begun_to_make_ids() {
+    let shop = Shop::new(1).await;
+    let without_ids = "CHARGES.waiting().insert(&u128::from(order)";
+    shop.deploy_edited_checkout(
+        "idless",
+        &[("CHARGES.push(&cell::new_id(&(&customer, pence))", without_ids)],
+        "",
+    );
+    let bridge = shop.bridge();
+    shop.site.back_up("safe");
+    shop.order_of("ann").await;
+    shop.site.json("deploy checkout.wasm --name shop");
+    shop.order_of("bob").await;
+    shop.settle().await;
+    let is_kept = async || {
+        let copy = shop.site.path("store-copy");
+        fs::copy(shop.store_file(), &copy).unwrap();
+        let store = Database::open(copy).ok()?;
+        let kept = redb::ReadableDatabase::begin_read(&store)
+            .ok()?
+            .open_table(TableDefinition::<(&[u8], u64), &[u8]>::new("kept"))
+            .ok()?;
+        let mut rows = redb::ReadableTable::iter(&kept).ok()?;
+        rows.any(|row| row.is_ok_and(|it| it.1.value().windows(5).any(|it| it == b"place"))).then_some(())
+    };
+    eventually("the call to be kept", is_kept).await;
+    drop(bridge);
+
+    shop.restore_from("safe");
+
+    let _bridge = shop.bridge();
+    shop.assert_is_held("shop/place", r#"["bob", 500]"#);
+}
+
+/// Bug 4500.
+#[tokio::test]
+async fn a_lost_call_is_no_acknowledgement_for_sharing_the_name_of_another_cells() {
+    let shop = Shop::new(1).await;
+    let outbox =
+        "[[outbox]]\ncell = 'far'\nname = 'charges'\nurl = 'http://127.0.0.1:1/'\nacknowledge = 'place'\n";
+    let settings = shop.site.path("bridge.toml");
+    fs::write(&settings, format!("{}\n{outbox}", fs::read_to_string(&settings).unwrap())).unwrap();
+    let bridge = shop.bridge();
+    shop.site.back_up("safe");
+    assert_eq!(shop.ask("/call/shop/place", &["--data", r#"["ann", 500]"#]).0, 200);
+    drop(bridge);
+
+    shop.restore_from("safe");
+
+    let _bridge = shop.bridge();
+    shop.assert_is_held("shop/place", r#"["ann", 500]"#);
+}
+
+/// Bug 837. The lost call has made no ids, so nothing waits for the owner.
+#[tokio::test]
+async fn a_bridge_that_ran_through_the_restore_goes_on_if_it_has_kept_no_lost_call() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge();
+    let saved = shop.repeat_until(200, "counter/add", "ann", "[500]").await;
+    shop.site.back_up("safe");
+    assert_eq!(shop.ask("/call/counter/add", &["--data", "[700]"]).0, 200);
+
+    shop.site.restore(&[0], "safe");
+    shop.site.suffer(&[0], Fault::Start);
+
+    assert_eq!(shop.repeat_until(200, "counter/add", "cy", "[1]").await["value"], 501);
+    assert_eq!(shop.call("counter/add", "ann", "[500]"), (200, saved));
 }
 
 /// Bug 814. The cell knows the order by its name, so nothing rests on the bridge's folder.
