@@ -271,16 +271,19 @@ async fn a_lost_call_is_no_acknowledgement_for_sharing_the_name_of_another_cells
 #[tokio::test]
 async fn a_bridge_that_ran_through_the_restore_goes_on_if_it_has_kept_no_lost_call() {
     let shop = Shop::new(1).await;
+    fs::write(shop.site.path("tally.wasm"), module("examples/counter")).unwrap();
+    shop.site.json("deploy tally.wasm");
     let _bridge = shop.bridge();
-    let saved = shop.repeat_until(200, "counter/add", "ann", "[500]").await;
+    let saved = shop.repeat_until(200, "tally/add", "ann", "[500]").await;
     shop.site.back_up("safe");
-    assert_eq!(shop.ask("/call/counter/add", &["--data", "[700]"]).0, 200);
+    shop.repeat_until(200, "tally/add", "bob", "[700]").await;
 
     shop.site.restore(&[0], "safe");
     shop.site.suffer(&[0], Fault::Start);
 
-    assert_eq!(shop.repeat_until(200, "counter/add", "cy", "[1]").await["value"], 501);
-    assert_eq!(shop.call("counter/add", "ann", "[500]"), (200, saved));
+    assert_eq!(shop.repeat_until(200, "tally/add", "cy", "[1]").await["value"], 501);
+    assert_eq!(shop.call("tally/add", "bob", "[700]").0, 502);
+    assert_eq!(shop.call("tally/add", "ann", "[500]"), (200, saved));
 }
 
 /// Bug 814. The cell knows the order by its name, so nothing rests on the bridge's folder.
