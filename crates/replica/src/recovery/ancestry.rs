@@ -15,8 +15,8 @@
 //! - Its *forks*: the heights at which over f makers have said that they were restored (`restore.suspected`).
 //!
 //! A source must prove these lists before a node takes or follows a state that its own final blocks do not
-//! reach. Offers are also compared with the node's own blocks by height and date. It takes nothing from a
-//! peer that contradicts it, and stops if over f peers do so within a second, with genuine certificates.
+//! reach, hash by hash. Offers are also compared with the node's own blocks by height and date. It takes nothing
+//! from a peer that contradicts it, and stops if over f peers do so within a second, with genuine certificates.
 //!
 //! A node's blocks are *proven* to be of a state's chain if the list gives the newest to its incarnation, or
 //! if the incarnations of over f makers of earlier ones went on past it. Above a fork, over f makers must have
@@ -121,7 +121,8 @@ impl AncestryCheck {
         // `remove_forked` has judged such a state. Its sources may all be damaged, and so unable to prove anything.
         let is_within_own_chain = store.newest_block().is_some_and(|tip| tip.height >= header.height)
             && (store.executed_height() == Height::GENESIS || store.gap_below().is_none())
-            && !(self.has_diverged && blocks_below(store, &header).any(|block| block.end.is_reached()));
+            && !(self.has_diverged && blocks_below(store, &header).any(|block| block.end.is_reached()))
+            && is_one_chain_up_to(store, header.height);
         if is_within_own_chain || blocks_below(store, &header).next().is_none() {
             self.proven = Some(header);
         } else if !self.allows(&header) {
@@ -176,6 +177,18 @@ impl AncestryCheck {
         }
         least
     }
+}
+
+/// Whether the final blocks follow each other as far as this height. The proof of a handover may be another chain's, and the gap below it is
+/// then filled from above with that chain's blocks. Only a gap that the state has passed does not count.
+fn is_one_chain_up_to(store: &BlockStore, height: Height) -> bool {
+    let (blocks, executed) = (|| store.blocks_from(Height::GENESIS.next()), store.executed_height());
+    blocks().zip(blocks().skip(1)).take_while(|(block, _)| block.height < height).all(|(block, next)| {
+        match block.height.next() == next.height {
+            true => next.parent == block.hash(),
+            false => next.height <= executed || executed == Height::GENESIS,
+        }
+    })
 }
 
 pub(crate) fn made_by(block: &Block) -> Option<(NodeIndex, Incarnation)> {

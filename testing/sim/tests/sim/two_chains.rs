@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tess_protocol::{CellId, NodeSet, SubnetId};
-use tess_replica::PeerMessage;
+use tess_protocol::{CellId, Epoch, Header, Height, NodeSet, SubnetId};
+use tess_replica::{PeerMessage, WorkerKind};
 use tess_sim::{Setup, Sim};
 
 use crate::stories::{SECOND, add, comes_back};
@@ -32,20 +32,19 @@ fn forked(seed: u64, is_founded_again: bool, time: Duration) -> (Sim, CellId) {
     (sim, cell)
 }
 
+/// What node 3 has finalized and executed, and its last header.
+fn replay_alone(sim: &mut Sim) -> (Height, Height, Option<Header>) {
+    sim.partition([3]);
+    sim.start([3]);
+    sim.run_for(2 * SECOND);
+    let replayed =
+        (sim.status(3).unwrap().finalized, sim.status(3).unwrap().executed, sim.executed_headers(3).last());
+    sim.kill([3]);
+    sim.heal([3]);
+    replayed
+}
+
 fn assert_stops_intact(sim: &mut Sim, seed: u64) {
-    let replay_alone = |sim: &mut Sim| {
-        sim.partition([3]);
-        sim.start([3]);
-        sim.run_for(2 * SECOND);
-        let replayed = (
-            sim.status(3).unwrap().finalized,
-            sim.status(3).unwrap().executed,
-            sim.executed_headers(3).last(),
-        );
-        sim.kill([3]);
-        sim.heal([3]);
-        replayed
-    };
     let before = replay_alone(sim);
 
     for starts in 1..=2 {
@@ -67,6 +66,55 @@ fn a_node_stops_with_its_state_intact_if_its_peers_are_on_another_chain() {
             assert_stops_intact(&mut sim, seed);
             sim.wipe([3]);
             comes_back(&mut sim, 3, 10 * SECOND);
+        }
+    }
+}
+
+/// The same, and the others have then changed their epoch, above the last block of node 3. For half of the seeds, that node took
+/// part on another disk, so its key folder has the proof.
+fn forked_and_handed_over(seed: u64, is_resharing: bool, time: Duration) -> Sim {
+    let (mut sim, cell) = forked(seed, false, if seed.is_multiple_of(2) { 10 * SECOND } else { 90 * SECOND });
+    let took_part = seed % 4 < 2;
+    if took_part {
+        sim.save_disk([3]);
+        sim.wipe([3]);
+    }
+    add(&mut sim, cell, 1);
+    sim.begin_handover(0, is_resharing.then_some(&[]));
+    sim.run_for(time);
+    if took_part {
+        sim.partition([3]);
+        sim.rewind([3]);
+        sim.kill([3]);
+    }
+    assert_eq!(sim.known_epoch(0, 0), Epoch(1));
+    sim
+}
+
+/// Bug 4463. The handover's proof fits the node's blocks by height and date, so it enters that epoch.
+#[test]
+fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
+    for (seed, seconds) in (0..).zip([10, 10, 10, 10, 40, 40, 40, 40, 400, 400]) {
+        for is_resharing in [false, true] {
+            println!("seed {seed}, {is_resharing}");
+            let mut sim = forked_and_handed_over(seed, is_resharing, seconds * SECOND);
+            let (_, executed, header) = replay_alone(&mut sim);
+            // Its peers' blocks come before their offers, and those before it has computed a root from such a block.
+            sim.slow([3], WorkerKind::State, SECOND);
+            let offers_from = sim.now() + SECOND;
+            sim.meddle(move |sending| {
+                if sending.at < offers_from && matches!(sending.message, PeerMessage::Snapshots(_)) {
+                    sending.to = NodeSet::EMPTY;
+                }
+            });
+
+            sim.start([3]);
+            assert!(sim.run_until(30 * SECOND, |sim| !sim.halts(3).is_empty()), "{}", sim.describe());
+
+            assert!(sim.halts(3)[0].contains("are on another chain"));
+            sim.slow([3], WorkerKind::State, Duration::ZERO);
+            let after = replay_alone(&mut sim);
+            assert_eq!((after.1, after.2), (executed, header));
         }
     }
 }
