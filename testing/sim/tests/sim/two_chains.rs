@@ -91,6 +91,15 @@ fn forked_and_handed_over(seed: u64, is_resharing: bool, time: Duration) -> Sim 
     sim
 }
 
+fn hold_offers_back(sim: &mut Sim) {
+    let offers_from = sim.now() + SECOND;
+    sim.meddle(move |sending| {
+        if sending.at < offers_from && matches!(sending.message, PeerMessage::Snapshots(_)) {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+}
+
 /// Bug 4463. The handover's proof fits the node's blocks by height and date, so it enters that epoch.
 #[test]
 fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
@@ -101,12 +110,7 @@ fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
             let (_, executed, header) = replay_alone(&mut sim);
             // Its peers' blocks come before their offers, and those before it has computed a root from such a block.
             sim.slow([3], WorkerKind::State, SECOND);
-            let offers_from = sim.now() + SECOND;
-            sim.meddle(move |sending| {
-                if sending.at < offers_from && matches!(sending.message, PeerMessage::Snapshots(_)) {
-                    sending.to = NodeSet::EMPTY;
-                }
-            });
+            hold_offers_back(&mut sim);
 
             sim.start([3]);
             assert!(sim.run_until(30 * SECOND, |sim| !sim.halts(3).is_empty()), "{}", sim.describe());
@@ -117,6 +121,20 @@ fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
             assert_eq!((after.1, after.2), (executed, header));
         }
     }
+}
+
+/// What is left of bug 4463. With that block in its log, the folder opens only with the other chain's keys.
+#[test]
+#[should_panic(expected = "its log has the other chain's handover")]
+fn a_node_logs_no_handover_of_the_other_chain() {
+    let mut sim = forked_and_handed_over(2, true, 10 * SECOND);
+    let (finalized, ..) = replay_alone(&mut sim);
+    hold_offers_back(&mut sim);
+
+    sim.start([3]);
+    assert!(sim.run_until(30 * SECOND, |sim| !sim.halts(3).is_empty()));
+
+    assert_eq!(replay_alone(&mut sim).0, finalized, "its log has the other chain's handover");
 }
 
 /// The lost blocks are dated ahead, at a time through which the other chain then runs without a gap.
