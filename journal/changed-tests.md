@@ -1612,3 +1612,7 @@ Nobody else has read these yet. None is a fault test.
 ## Sealed fields in short forms
 
 Two of the bridge's tests read the newsletter's readers by a path, which [is now refused](bugs/bug-3080-a-proxy-turned-a-key-into-another-path.md#sealed-fields). They make the same reads with `POST /read`, and assert the same.
+
+## Beside the refusal of a lost conversion
+
+The counters of TypeScript's `upgrades.test.ts` share a tenant, and only some get the conversion `retype`. `tess` now takes the others' upgrades for a crate that has lost it, and 15 tests failed. Their upgrades have `--without-conversion=retype`, and no assertion has changed.

@@ -44,14 +44,16 @@ async function counterOf(client: Client, options?: CellOptions, first = module) 
   catchUp();
   const counter = new Cell(client, parseCell(cell), interfaceOf(wasm), options);
   await counter.call("add", { n: 1 }, patient());
+  // Other tests' counters have taken another branch.
+  const deploy = (file: string) => tess("deploy", file, name, "--without-conversion=retype");
   const upgrade = (edit: (text: string) => string) => {
     const next = join(scratch, "next.wasm");
     writeFileSync(next, edit(wasm.toString("latin1")), "latin1");
     assert(!readFileSync(next).equals(wasm));
-    tess("deploy", next, name);
+    deploy(next);
     catchUp();
   };
-  const putBack = () => (tess("deploy", module, name), catchUp());
+  const putBack = () => (deploy(module), catchUp());
   return { counter, upgrade, putBack, count: [counter.value("count")] };
 }
 
