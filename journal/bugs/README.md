@@ -708,7 +708,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 3600 | [a restore from before a family came left its names refused](bug-3600-a-restore-from-before-a-family.md) |
 | 3640 | [a large map could not be read](bug-3640-a-large-map-could-not-be-read.md) |
 | 3660 | [a gateway sent updates after it had ended their subscription](bug-3660-updates-after-a-subscriptions-end.md) |
-| 3661 | [a node with a wrong state did not mend itself in a bare quorum](bug-3661-a-wrong-state-in-a-bare-quorum.md) (open) |
 | 4000 | [a subnet that was restored from before a handover stopped for good](bug-4000-a-lost-epoch-stopped-a-subnet.md) |
 | 4001 | [a stranger could stop a restored network](bug-4001-a-stranger-stopped-a-restored-network.md) |
 | 4002 | [restored nodes outvoted a running survivor](bug-4002-a-running-survivor-was-outvoted.md) |
@@ -849,3 +848,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4462 | [restored nodes waited for a leaver](bug-4462-restored-nodes-waited-for-a-leaver.md) |
 | 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) (open) |
 | 4463 | [the last copy of a lost chain was written over after a handover](bug-4463-a-lost-disk-was-written-over.md) (open) |
+| 4203 | [a larger subnet never heard of a smaller one's new members](bug-4203-a-larger-subnet-was-not-told.md) |

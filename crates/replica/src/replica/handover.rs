@@ -16,9 +16,9 @@
 //! shares of earlier ones.
 //!
 //! **`epoch.spread`.** A node sends its peers each change that is news to it, and sends a change of its own
-//! subnet to a node of every other. It tells a peer that is behind, or that asks in an earlier epoch, which
+//! subnet to its share of every other. It tells a peer that is behind, or that asks in an earlier epoch, which
 //! epochs it can prove. It asks whoever names a later epoch to prove it. After its first epoch, it names its
-//! own to a node of every other subnet every 5 s, since that subnet may know none of the members' addresses.
+//! own to those nodes every 5 s, since their subnet may know none of the members' addresses.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -252,8 +252,11 @@ impl Replica {
 
     fn tell_subnet(&mut self, subnet: SubnetId, message: PeerMessage) {
         if let Some(other) = self.directory.network().subnet(subnet).filter(|_| subnet != self.me.subnet) {
-            let index = NodeIndex(self.me.index.0 % other.members.len() as u8);
-            self.out.tell_node(NodeId { subnet, index }, message);
+            for index in
+                counterparts(self.me.index, self.directory.subnet().members.len(), other.members.len())
+            {
+                self.out.tell_node(NodeId { subnet, index }, message.clone());
+            }
         }
     }
 
@@ -410,9 +413,34 @@ impl Replica {
     }
 }
 
+/// Rule `epoch.spread`. The nodes that a member of a subnet of `own` nodes tells in one of `other` nodes. Each of those has a teller.
+fn counterparts(me: NodeIndex, own: usize, other: usize) -> impl Iterator<Item = NodeIndex> {
+    (usize::from(me.0) % other..other).step_by(own).map(|index| NodeIndex(index as u8))
+}
+
 pub(super) fn log_no_seat(epoch: Epoch) {
     tracing::warn!(
         %epoch,
         "this node has no seat in its subnet's epoch, or no shares for it, and serves nobody. See NodeHasNoSeat in docs/operate/alerts.md"
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 4203.
+    #[test]
+    fn a_running_node_is_told_whichever_f_tellers_and_f_nodes_are_down() {
+        for (own, other) in [1, 4, 7, 13].into_iter().flat_map(|own| [1, 4, 7, 13].map(|other| (own, other)))
+        {
+            let faults = |nodes: usize| (nodes - 1) / 3;
+            for down in (0..1u32 << own).filter(|down| down.count_ones() as usize == faults(own)) {
+                let tellers = (0..own as u8).filter(|me| down >> me & 1 == 0);
+                let told =
+                    BTreeSet::from_iter(tellers.flat_map(|me| counterparts(NodeIndex(me), own, other)));
+                assert!(told.len() > faults(other), "{own} nodes tell only {told:?} of {other}");
+            }
+        }
+    }
 }
