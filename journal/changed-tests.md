@@ -1616,3 +1616,7 @@ Two of the bridge's tests read the newsletter's readers by a path, which [is now
 ## Beside the refusal of a lost conversion
 
 The counters of TypeScript's `upgrades.test.ts` share a tenant, and only some get the conversion `retype`. `tess` now takes the others' upgrades for a crate that has lost it, and 15 tests failed. Their upgrades have `--without-conversion=retype`, and no assertion has changed.
+
+## A call that outlived its test
+
+"a module is read once, though its user sees a newer height meanwhile" makes a call for each read that its relays see. In one run of four, a call was still out when the file's network stopped, and its error failed the file. The test now waits for its calls, and begins none after its read.

@@ -337,15 +337,22 @@ test("it calls too deep at the very depth at which a call does", async () => {
 test("a module is read once, though its user sees a newer height meanwhile", async () => {
   const { relays } = await throughRelays(listings);
   const { module } = await client.readCell(listings.id, [], patient());
+  const calls: Promise<unknown>[] = [];
+  let isOver = false;
   relays.all(async (message, { forward, respond, askAside }) => {
     if (message[4] !== 5) return forward(message);
     const answer = (await askAside(message)) as Uint8Array;
-    await listings.call("list", { shows: [] }, patient());
+    // A hedged read may come last, and its call must not outlive the network.
+    if (isOver) return;
+    calls.push(listings.call("list", { shows: [] }, patient()));
+    await calls.at(-1);
     relays.client.see(0, client.seen(0));
     respond(answer.subarray(4));
   });
 
   const wasm = await readModule(relays.client, listings.id, module, { signal: AbortSignal.timeout(25_000) });
+  isOver = true;
+  await Promise.all(calls);
   relays.client.disconnect();
 
   assert.ok(wasm);
