@@ -843,7 +843,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4340 | [busy gateways keep a client from the replicas for longer than a call's wait](bug-4340-busy-gateways-outlast-a-calls-wait.md) (open) |
 | 4442 | [the bridge read the row of a key with quotes round it](bug-4442-the-bridge-read-a-quoted-key.md) |
 | 4480 | [three tenants can take all room for large modules](bug-4480-three-tenants-take-all-room-for-large-modules.md) (open) |
-| 4086 | [`onsale --buyers` starts too few gateways](bug-4086-too-few-gateways-for-separate-buyers.md) (open) |
+| 4086 | [`onsale --buyers` starts too few gateways](bug-4086-too-few-gateways-for-separate-buyers.md) |
+| 4091 | [a sale did not end when one driver's network failed](bug-4091-a-failed-driver-never-ended.md) |
 | 4461 | [a kept chain waited for a subnet that knew the other chain's epoch](bug-4461-a-kept-chain-waited-for-a-running-subnet.md) |
 | 4462 | [restored nodes waited for a leaver](bug-4462-restored-nodes-waited-for-a-leaver.md) |
 | 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) (open) |

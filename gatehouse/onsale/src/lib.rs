@@ -50,10 +50,14 @@ pub use sites::Sites;
 pub use stage::Stage;
 pub use standard::{Schedule, Standard};
 
-/// Checks the record in a run's folder, and writes both reports beside it.
+/// Checks the record in a run's folder, and writes both reports beside it. One that is not whole is only reported on, and does not pass.
 pub fn conclude(out: &Path) -> Result<Report> {
     let record = Record::within(out);
-    let found = gatehouse_checker::check(record.dir()).context("could not check the record")?;
+    let found = if record.run()?.measured.missing.is_empty() {
+        gatehouse_checker::check(record.dir()).context("could not check the record")?
+    } else {
+        vec![]
+    };
     let violations = found
         .into_iter()
         .map(|found| report::Violation { promise: found.promise, evidence: found.evidence })

@@ -204,11 +204,7 @@ impl Onsale {
         }
         let conditions = self.load.conditions.clone().sized_for(&trace.world);
         let own_cores = self.gateway_cores.map(Cores::set_aside).transpose()?;
-        let buyers = self.load.buyers().map(|setup| Setup {
-            own_cores,
-            gateway_threads: setup.gateway_threads.filter(|_| own_cores.is_none()),
-            ..setup
-        });
+        let buyers = self.load.buyers().map(|setup| Setup { own_cores, ..setup });
         local(trace, conditions, self.load.pace(), buyers, &self.tuning, &self.out, progress)
     }
 }
@@ -222,8 +218,6 @@ impl Load {
         let (gateways, faults_us) = (self.gateways.map(usize::from), self.standard.faults_us());
         self.buyers.then(|| Setup {
             gateways,
-            // They share their cores with the players, so each is mostly idle.
-            gateway_threads: Some(1),
             faults_us: faults_us.filter(|_| !self.slow_gateways),
             slow_seed: self.slow_gateways.then_some(self.standard.seed),
             warm_up: self.warm.then_some(WARM_UP),
@@ -232,10 +226,7 @@ impl Load {
     }
 
     fn plan(self, machines: Machines, out: &Path) -> Result<ExitCode> {
-        let (pace, shares_cores) = (self.pace(), machines.gateway_hosts.is_empty());
-        let buyers = self
-            .buyers()
-            .map(|it| Setup { gateway_threads: it.gateway_threads.filter(|_| shares_cores), ..it });
+        let (pace, buyers) = (self.pace(), self.buyers());
         let plan =
             Plan::write(out, machines, self.standard, self.trace.as_deref(), self.conditions, pace, buyers)?;
         let (fewest, most) = plan.nodes_a_host();
@@ -334,4 +325,19 @@ fn demo(out: &Path, progress: Progress) -> Result<ExitCode> {
     )?;
     OpenShop::default().run(out, progress)?;
     Ok(passed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gateways_of_separate_buyers_get_the_machines_cores_by_default() {
+        let task = Task::parse_from(["xtask", "onsale", "--buyers", "--out", "out"]);
+        let Task::Onsale(onsale) = task else { panic!("it is another task") };
+        let setup = onsale.load.buyers().unwrap();
+
+        assert_eq!([2, 8, 32].map(|cores| setup.threads_each(cores, 3)), [1, 2, 8]);
+        assert_eq!(setup.threads_each(32, 16), 2);
+    }
 }

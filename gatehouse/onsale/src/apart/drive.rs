@@ -5,11 +5,11 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use super::barrier::Barrier;
 use super::handover::{Handover, Sender};
-use super::{Plan, RECORDS_WITHIN, time_until};
+use super::{ENDS_WITHIN, Plan, RECORDS_WITHIN, time_until};
 use crate::buyers::Buyers;
 use crate::record::{Measured, Record, Run};
 use crate::sale::{Options, Part, Sale};
@@ -24,7 +24,7 @@ const CURRENT_WITHIN: Duration = Duration::from_secs(180);
 /// From when all are ready until the sale opens. The nodes finish what the layout left them to do, and the drivers connect.
 const SETTLING: Duration = Duration::from_secs(8);
 
-/// Returns the part that it played. The one that leads is left with the whole record in `out`, ready to check.
+/// Returns the part that it played. The one that leads is left with all the parts that it could gather in `out`.
 pub fn drive(
     plan: &Plan,
     name: &str,
@@ -77,7 +77,7 @@ pub fn drive(
     progress.clear();
     eprintln!("{name} is ready, with {} s to spare", time_until(start).as_secs());
 
-    let options = Options { part, start: Some(start), ..options };
+    let options = Options { part, start: Some(start), ends_within: Some(ENDS_WITHIN), ..options };
     let sale = Sale { shop: &shop, script: &script, cluster: None, links: None, options: &options };
     // A driver that has failed spoils the record, but the others' waits and the hosts' logs are still worth having.
     let mut wait_for_drivers = || _ = barrier.wait().inspect_err(|error| eprintln!("warning: {error:#}"));
@@ -105,11 +105,12 @@ pub fn drive(
     let others = Vec::from_iter(drivers[1..].iter().filter(|driver| barrier.has_driver(driver)).cloned());
     let parts = handover.gather((Sender::Driver, &others), (record.dir(), "rec"), deadline)?;
     note("the records are gathered");
-    let missing: Vec<_> = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver)).collect();
-    ensure!(missing.is_empty(), "the record cannot be checked without the parts of {missing:?}");
+    let lost = drivers[1..].iter().filter(|driver| !parts.contains_key(*driver));
 
     let (drivers, mut total) = (parts.values().chain([&run.measured]), total(hosts, &bills));
     total.driver_cpu_s = drivers.clone().map(|bill| bill.driver_cpu_s).sum();
+    total.missing = lost.map(|driver| format!("the part of driver {driver}")).collect();
+    total.missing.extend(drivers.clone().flat_map(|bill| bill.missing.clone()));
     total.driver_names = plan.terms.machines.drivers.clone();
     total.cache_budget_mib = conditions.cache_budget_mib();
     let others = drivers.chain(gateways.values());

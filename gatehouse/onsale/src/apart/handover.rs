@@ -10,13 +10,14 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
-use super::{Plan, time_until};
+use super::{Plan, RECORDS_WITHIN, time_until};
 use crate::record::Measured;
 
 const NOTE_BYTES_MAX: u64 = 1 << 20;
@@ -70,7 +71,7 @@ impl Handover<'_> {
     }
 
     fn attempt(self, note: &Note, files: &[PathBuf]) -> Result<()> {
-        let mut socket = patient(TcpStream::connect(self.plan.first_driver())?)?;
+        let mut socket = Bounded::new(TcpStream::connect(self.plan.first_driver())?, RECORDS_WITHIN)?;
         socket.write_all((serde_json::to_string(note)? + "\n").as_bytes())?;
         for (file, bytes) in files.iter().zip(&note.file_bytes) {
             // A node's log goes on growing.
@@ -88,15 +89,22 @@ impl Handover<'_> {
     ) -> Result<BTreeMap<String, Measured>> {
         let (listener, bills) = (listen(self.plan)?, Mutex::new(BTreeMap::new()));
         let receive = |socket| -> Result<()> {
-            let (mut socket, mut line) = (BufReader::new(patient(socket)?), String::new());
+            let (mut socket, mut line) =
+                (BufReader::new(Bounded::new(socket, RECORDS_WITHIN)?), String::new());
             (&mut socket).take(NOTE_BYTES_MAX).read_line(&mut line)?;
             let Note { start, from: (kind, name), bill, file_bytes } = serde_json::from_str(&line)?;
             let place =
                 names.iter().position(|it| *it == name).filter(|_| (start, kind) == (self.start, sender));
             let Some(place) = place else { return Ok(()) };
-            for (number, bytes) in file_bytes.into_iter().enumerate() {
-                let mut file = File::create(folder.join(format!("handed-{place}-{number}.{extension}")))?;
+            // Files get their names only once all are whole, since one that is cut short would spoil the others' record.
+            let mut files = Vec::new();
+            for bytes in file_bytes {
+                let mut file = NamedTempFile::new_in(folder)?;
                 ensure!(io::copy(&mut (&mut socket).take(bytes), &mut file)? == bytes, "{name} broke off");
+                files.push(file.into_temp_path());
+            }
+            for (number, file) in files.into_iter().enumerate() {
+                file.persist(folder.join(format!("handed-{place}-{number}.{extension}")))?;
             }
             bills.lock().insert(name, bill);
             Ok(socket.get_mut().write_all(b"\n")?)
@@ -126,8 +134,55 @@ pub(super) fn listen(plan: &Plan) -> Result<TcpListener> {
     Ok(listener)
 }
 
-fn patient(socket: TcpStream) -> io::Result<TcpStream> {
-    socket.set_read_timeout(Some(SILENCE_MAX))?;
-    socket.set_write_timeout(Some(SILENCE_MAX))?;
-    Ok(socket)
+/// A socket that fails after a silence, and also at a deadline, since a failing network may trickle for hours.
+struct Bounded {
+    socket: TcpStream,
+    deadline: Instant,
+}
+
+impl Bounded {
+    fn new(socket: TcpStream, within: Duration) -> io::Result<Self> {
+        socket.set_read_timeout(Some(SILENCE_MAX))?;
+        socket.set_write_timeout(Some(SILENCE_MAX))?;
+        Ok(Self { socket, deadline: Instant::now() + within })
+    }
+
+    fn in_time(&self) -> io::Result<&TcpStream> {
+        (Instant::now() < self.deadline).then_some(&self.socket).ok_or(ErrorKind::TimedOut.into())
+    }
+}
+
+impl Read for Bounded {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.in_time()?.read(buffer)
+    }
+}
+
+impl Write for Bounded {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.in_time()?.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.socket.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handover_that_trickles_ends_at_its_deadline() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut socket = Bounded::new(listener.accept().unwrap().0, Duration::from_millis(100)).unwrap();
+        thread::spawn(move || {
+            while sender.write_all(&[0]).is_ok() {
+                thread::sleep(Duration::from_millis(5));
+            }
+        });
+
+        assert_eq!(io::copy(&mut socket, &mut io::sink()).unwrap_err().kind(), ErrorKind::TimedOut);
+    }
 }

@@ -18,6 +18,8 @@ pub use gateways::gateways;
 pub use host::host;
 pub use plan::{Machines, Plan};
 
+/// Past the end of the trace, when a driver gives up. That leaves the first one time to take the hosts' bills.
+const ENDS_WITHIN: Duration = Duration::from_secs(600);
 /// After the final reads, how long the first driver waits for the others' records.
 const RECORDS_WITHIN: Duration = Duration::from_secs(660);
 /// Past the end of the trace, when a host gives up on the first driver and stops its nodes.

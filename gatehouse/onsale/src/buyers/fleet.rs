@@ -26,8 +26,6 @@ const DIRECT_GATEWAYS_MAX: usize = 3;
 const GATEWAYS_A_PAIR: usize = 16;
 /// An upstream gateway gets many requests in each frame already.
 const UPSTREAM_LINGER_MS: u16 = 5;
-/// More would only take files from a process that may have 20,000.
-const THREADS_MAX: usize = 8;
 /// A gateway that needs more places than this is told how many.
 const PLACES_BY_DEFAULT: u64 = 20_000;
 const READY_WITHIN: Duration = Duration::from_secs(240);
@@ -121,11 +119,11 @@ impl Fleet {
         let from_here = if listening_host(host) == host { host } else { "127.0.0.1" };
         let addresses = |host| Vec::from_iter(ports().take(total).map(|port| format!("{host}:{port}")));
         let (addresses, upstream) = (addresses(&host[..]), addresses(from_here).split_off(count));
-        let threads = (cores.map_or(thread::available_parallelism()?.get(), Cores::count) / count)
-            .clamp(1, THREADS_MAX);
+        let threads =
+            setup.threads_each(cores.map_or(thread::available_parallelism()?.get(), Cores::count), count);
         let start = |(index, address): (usize, &String)| {
             let mut config = Gateway::config(folder, address)?;
-            config.threads = NonZeroU16::new(setup.gateway_threads.unwrap_or(threads) as u16);
+            config.threads = NonZeroU16::new(threads as u16);
             if let Some(networks) = &networks {
                 config.network = networks[index / at_a_site].clone();
             }

@@ -45,6 +45,8 @@ const FILES_USED_MAX: u64 = 20_000;
 const EVENTS_PER_S_A_PLAYER: u64 = 2_000;
 /// So that a buyer who doubts one gateway has two others to ask.
 const GATEWAYS_MIN: usize = 3;
+/// More would only take files from a process that may have 20,000.
+const GATEWAY_THREADS_MAX: usize = 8;
 
 /// How a sale's buyers are played.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,6 +131,11 @@ impl Default for Setup {
 }
 
 impl Setup {
+    /// The threads of each of a machine's `gateways`. A gateway wakes only those that its connections need.
+    pub fn threads_each(&self, cores: usize, gateways: usize) -> usize {
+        self.gateway_threads.unwrap_or((cores / gateways).clamp(1, GATEWAY_THREADS_MAX))
+    }
+
     pub(crate) fn binary(&self) -> Result<PathBuf> {
         if self.can_lie || self.faults_us.is_some() { Binary::Rogue } else { Binary::Tess }.build()
     }
@@ -220,12 +227,12 @@ impl Buyers {
     pub(crate) fn supervise(
         &self,
         player: usize,
-        start: SystemTime,
+        (start, ends_within): (SystemTime, Option<Duration>),
         ledger: &Ledger,
         sent: impl FnOnce(),
     ) -> Result<()> {
         let (mut player, mut sent) = (self.players[player].lock(), Some(sent));
-        player.send(&start)?;
+        player.send(&(start, ends_within))?;
         loop {
             match player.receive()? {
                 Update::Ready => {}

@@ -71,6 +71,9 @@ pub struct Measured {
     pub sent: Sent,
     /// Nodes and gateways that stopped without being told to.
     pub crashes: Vec<String>,
+    /// What the record lacks, because a driver failed. Its waits can then be reported, but it cannot be checked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing: Vec<String>,
     /// The machines that played the users, in the order of their parts. It is empty for a run on one machine.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub driver_names: Vec<String>,

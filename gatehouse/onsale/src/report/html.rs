@@ -45,12 +45,13 @@ fn cards(report: &Report) -> Markup {
     let card = |good: Option<bool>, value: &str, label: &str| {
         html! { .card.good[good == Some(true)].bad[good == Some(false)] { b { (value) } (label) } }
     };
-    let (target, kept) = (report.target, report.violations.is_empty());
+    let (target, is_checked) = (report.target, report.measured.missing.is_empty());
+    let kept = is_checked && report.violations.is_empty();
     let row = format!("{} row of the target", target.row());
     let fresh = format!("{:.2}%", report.fresh_reads_percent);
     html! {
         .cards {
-            (card(Some(kept), if kept { "Kept" } else { "Broken" }, "promises, by the checker"))
+            (card(Some(kept), if kept { "Kept" } else if is_checked { "Broken" } else { "Not checked" }, "promises, by the checker"))
             (card(Some(target.waits_met()), if target.waits_met() { "Met" } else { "Missed" }, &row))
             (card(Some(target.freshness_met), &fresh, "of reads were fresh"))
             (card(None, &grouped(report.answered_calls_per_s as u64), "calls answered a second"))
@@ -64,6 +65,7 @@ fn problems(report: &Report) -> Markup {
     html! {
         @for violation in &report.violations { p.alert { b { (violation.promise) } " " (violation.evidence) } }
         @if report.unheard_calls > 0 { p.alert { "Calls that ran unheard: " (report.unheard_calls) } }
+        @for part in &report.measured.missing { p.alert { "The record lacks " (part) "." } }
         @for crash in &report.measured.crashes { pre.alert { (crash) } }
         @if report.driver_fell_behind() {
             p.alert {

@@ -207,7 +207,8 @@ impl Report {
 
     /// Whether `onsale` exits with 0. Waits do not count, however long they were.
     pub fn passes(&self) -> bool {
-        self.violations.is_empty() && self.measured.crashes.is_empty() && self.unheard_calls == 0
+        let Measured { crashes, missing, .. } = &self.measured;
+        self.violations.is_empty() && crashes.is_empty() && missing.is_empty() && self.unheard_calls == 0
     }
 
     pub fn unanswered(&self) -> u64 {
@@ -335,7 +336,8 @@ impl fmt::Display for Report {
             })?;
             writeln!(f)?;
         }
-        let Measured { replica_cpu_s, driver_cpu_s, node_peak_rss_mib, crashes, .. } = &self.measured;
+        let Measured { replica_cpu_s, driver_cpu_s, node_peak_rss_mib, crashes, missing, .. } =
+            &self.measured;
         let [replica_cores, driver_cores] = [replica_cpu_s, driver_cpu_s].map(|s| s / self.seconds as f64);
         write!(f, "replicas used {replica_cores:.1} cores and at most {node_peak_rss_mib:.0} MiB each; ")?;
         let late = self.driver_lateness.worst_window_p99_ms;
@@ -380,6 +382,7 @@ impl fmt::Display for Report {
             writeln!(f, "{} catch-ups, {late} late; the slowest took {slowest:.1} s", self.catch_ups.len())?;
         }
         crashes.iter().try_for_each(|crash| writeln!(f, "crash: {crash}"))?;
+        missing.iter().try_for_each(|part| writeln!(f, "failure: the record lacks {part}"))?;
         if self.unheard_calls > 0 {
             writeln!(f, "failure: calls that ran, and whose callers never heard: {}", self.unheard_calls)?;
         }
@@ -396,6 +399,10 @@ impl fmt::Display for Report {
         write!(f, "; {:.0} calls/s answered; {} yardsticks", self.answered_calls_per_s, self.yardsticks())?;
         write!(f, "; {:.2}% fresh; {} unanswered", self.fresh_reads_percent, self.unanswered())?;
         write!(f, "; {} crashes", crashes.len())?;
-        write!(f, "; {} violations", self.violations.len())
+        if missing.is_empty() {
+            write!(f, "; {} violations", self.violations.len())
+        } else {
+            write!(f, "; not checked")
+        }
     }
 }

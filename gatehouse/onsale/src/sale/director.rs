@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tess_client::{ConnectionPool, Upstream};
 use tess_cluster::Cluster;
-use tess_protocol::{SubnetId, Time};
+use tess_protocol::{Height, SubnetId, Time};
 use tokio::sync::oneshot;
 
 use super::audit::audit;
@@ -71,24 +71,15 @@ impl<'a> Director<'a> {
             tokio::join!(polls, join_all(logs), std::future::pending::<()>())
         };
         let course = async {
-            let faults = if self.tends { &self.sale.script.faults[..] } else { &[] };
-            let cold = self
-                .sale
-                .cluster
-                .as_deref()
-                .filter(|_| self.sale.script.conditions.cold)
-                .map(Cluster::keep_cold);
-            let ((), measured) = tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
-            drop(cold);
-            self.wind_up(record, others_are_done).await?;
-            ensure!(
-                self.logs.iter().all(|log| !log.position().has_missed_some || log.is_empty()),
-                "the record cannot be checked: the driver fell so far behind that outcomes were pruned before it read them"
-            );
-            Ok((
-                self.watch.applied(),
-                Measured { crashes: self.crashes(), downloads: self.watch.downloads(), ..measured },
-            ))
+            let ending = async {
+                tokio::select! {
+                    ended = self.play_out(record, sent, others_are_done) => ended.map(|()| vec![]),
+                    () = self.time_is_up() => Ok(vec!["the answers that a driver still awaited when it gave up".into()]),
+                }
+            };
+            let (measured, missing) = tokio::try_join!(self.measure(), ending)?;
+            let (crashes, downloads) = (self.crashes(), self.watch.downloads());
+            Ok((self.watch.applied(), Measured { crashes, missing, downloads, ..measured }))
         };
         let mut earlier = (0, Counts::default());
         tokio::select! {
@@ -97,12 +88,40 @@ impl<'a> Director<'a> {
         }
     }
 
+    /// The trace and its faults, and all that follows them.
+    async fn play_out(
+        &self,
+        record: &Record,
+        sent: Vec<oneshot::Receiver<()>>,
+        others_are_done: impl Fn() -> bool,
+    ) -> Result<()> {
+        let faults = if self.tends { &self.sale.script.faults[..] } else { &[] };
+        let is_cold = self.sale.script.conditions.cold;
+        let cold = self.sale.cluster.as_deref().filter(|_| is_cold).map(Cluster::keep_cold);
+        tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
+        drop(cold);
+        self.wind_up(record, others_are_done).await?;
+        ensure!(
+            self.logs.iter().all(|log| !log.position().has_missed_some || log.is_empty()),
+            "the record cannot be checked: the driver fell so far behind that outcomes were pruned before it read them"
+        );
+        Ok(())
+    }
+
+    /// A failing network lets an answer through now and then, so silence alone would never end its driver's sale.
+    async fn time_is_up(&self) {
+        match self.sale.options.ends_within {
+            Some(within) => self.clock.until(self.sale.script.end_us + within.as_micros() as u64).await,
+            None => std::future::pending().await,
+        }
+    }
+
     /// The trace itself, and the wait for its last answers.
-    async fn trade(&self, sent: Vec<oneshot::Receiver<()>>) -> Result<Measured> {
-        let lanes = try_join_all(sent.into_iter().map(async |sent| sent.await.context("a lane has died")));
-        let (_, measured) = tokio::try_join!(lanes, self.measure())?;
+    async fn trade(&self, sent: Vec<oneshot::Receiver<()>>) -> Result<()> {
+        try_join_all(sent.into_iter().map(async |sent| sent.await.context("a lane has died"))).await?;
+        self.clock.until(self.sale.script.end_us).await;
         self.wait(self.sale.script.end_us + GRACE_US, || self.counts().waiting == 0).await;
-        Ok(measured)
+        Ok(())
     }
 
     async fn measure(&self) -> Result<Measured> {
@@ -167,10 +186,11 @@ impl<'a> Director<'a> {
 
     /// Waits until each log that may hold an unheard outcome has been read up to the newest height that this driver knows.
     async fn read_logs_to_the_present(&self) {
-        for (subnet, log) in self.pool.network().subnet_ids().zip(self.logs) {
-            let newest = self.pool.verifier().newest(subnet);
-            self.drain_until(|| log.is_empty() || log.position().read_below > newest).await;
-        }
+        let newest =
+            Vec::from_iter(self.pool.network().subnet_ids().map(|it| self.pool.verifier().newest(it)));
+        let is_read =
+            |(log, newest): (&Arc<Unheard>, &Height)| log.is_empty() || log.position().read_below > *newest;
+        self.drain_until(|| self.logs.iter().zip(&newest).all(is_read)).await;
     }
 
     /// It goes by certified time, since a subnet that lags shows no outcomes either.

@@ -71,6 +71,8 @@ pub struct Options {
     pub part: Part,
     /// When the first event is due, if not as soon as possible. The drivers of all parts must agree on it.
     pub start: Option<SystemTime>,
+    /// How long after the trace the driver gives up, if it is not done. Without this it waits for as long as answers keep coming.
+    pub ends_within: Option<Duration>,
     pub progress: Progress,
 }
 
@@ -87,12 +89,13 @@ pub(crate) enum Role<'a> {
 
 impl Default for Options {
     fn default() -> Self {
-        let (part, start, progress) = Default::default();
+        let (part, start, ends_within, progress) = Default::default();
         Self {
             linger: Duration::from_millis(10),
             upstream: Upstream::ReplicasByTraffic,
             part,
             start,
+            ends_within,
             progress,
         }
     }
@@ -178,7 +181,9 @@ impl Sale<'_> {
                         Duration::ZERO,
                         self.play_pooled(self.lanes()[lane], ledger.clone(), unheard, tell),
                     ),
-                    Role::Supervisor(buyers) => buyers.supervise(lane, start, ledger, tell),
+                    Role::Supervisor(buyers) => {
+                        buyers.supervise(lane, (start, self.options.ends_within), ledger, tell)
+                    }
                     Role::Player(player) => {
                         run_lane(playing, PLAYER_NAP, player.play(self, ledger.clone(), unheard, tell))
                     }

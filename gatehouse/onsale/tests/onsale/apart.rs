@@ -1,6 +1,7 @@
 //! Sales on separate machines, each of which is a process with a loopback address of its own.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -55,6 +56,10 @@ fn a_plan_reads_back() {
 
 /// Writes a plan for two hosts and two drivers, and starts them all. Returns what each said, the drivers first.
 fn play(dir: &Path, spoil: impl FnOnce()) -> [Output; 4] {
+    start(dir, spoil).map(|child| child.wait_with_output().unwrap())
+}
+
+fn start(dir: &Path, spoil: impl FnOnce()) -> [Child; 4] {
     let names = [(); 4].map(|()| private_host().unwrap());
     let (drivers, hosts) = (names[..2].to_vec(), names[2..].to_vec());
     let standard =
@@ -69,7 +74,7 @@ fn play(dir: &Path, spoil: impl FnOnce()) -> [Output; 4] {
         command.arg(role).arg(&plan).args([&names[place], folder]).arg(dir.join(place.to_string()));
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     };
-    [0, 1, 2, 3].map(start).map(|child| child.wait_with_output().unwrap())
+    [0, 1, 2, 3].map(start)
 }
 
 /// The checker wants every event once, and a final read of every user, section and live row, whichever driver played or tended it.
@@ -98,4 +103,25 @@ fn a_driver_that_fails_before_the_sale_stops_every_machine() {
         String::from_utf8_lossy(&outputs[3].stderr).contains("the first driver has given up"),
         "{outputs:?}"
     );
+}
+
+#[test]
+fn a_sale_that_loses_a_driver_reports_the_others_waits_and_does_not_pass() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut machines = start(dir.path(), || ());
+    let mut said = BufReader::new(machines[1].stderr.take().unwrap()).lines();
+    said.find(|line| line.as_ref().unwrap().contains("is ready, with")).unwrap().unwrap();
+    machines[1].kill().unwrap();
+
+    let [first, _, hosts @ ..] = machines.map(|child| child.wait_with_output().unwrap());
+
+    assert!(hosts.iter().all(|host| host.status.success()), "{hosts:?}");
+    assert_eq!(first.status.code(), Some(1), "{first:?}");
+    let said = String::from_utf8_lossy(&first.stdout);
+    assert!(
+        said.contains("lacks the part of driver") && said.contains("0 unanswered; 0 crashes; not checked"),
+        "{said}"
+    );
+    let report = gatehouse_onsale::conclude(&dir.path().join("0")).unwrap();
+    assert!(report.answered_calls_per_s > 0.0 && report.measured.replica_cpu_s > 0.0, "{report}");
 }

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
 use gatehouse_checker::Promise;
@@ -140,4 +141,27 @@ fn calls_that_ran_unheard_are_unanswered_but_break_no_promise_and_hide_no_loss()
             }
         }));
     }
+}
+
+#[test]
+fn a_driver_whose_network_has_failed_gives_up_and_keeps_its_record() {
+    let out = tempfile::tempdir().unwrap();
+    let out = out.path();
+    let lines = r#"
+        {"at_us": 0, "user": 1, "op": "hold", "section": 0, "seats": ["1A"]}
+        {"at_us": 1, "user": 2, "op": "look", "section": 0}"#;
+    let script = Script::prepare(trace(World { subnets: 1, ..VILLAGE }, lines), out).unwrap();
+    let stage = Stage::set(&script, Stage::cluster_options(&script).unwrap(), out, Progress::Hidden).unwrap();
+    let node = stage.shop.network().subnets[0].members[0].addresses.api.clone();
+    let upstream = Upstream::Gateways(vec![start_proxy_that_drops_answers(node)]);
+    let options = sale::Options { upstream, ends_within: Some(Duration::from_secs(3)), ..Default::default() };
+
+    stage.play(&script, &options, |_| Ok(())).unwrap();
+
+    let report = conclude(out).unwrap();
+    assert_eq!(
+        (report.unanswered(), report.measured.missing.len(), report.passes()),
+        (2, 1, false),
+        "{report}"
+    );
 }
