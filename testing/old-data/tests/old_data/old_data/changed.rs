@@ -112,6 +112,16 @@ async fn a_backup_of_version_17_restores_a_subnet_whose_member_was_replaced() {
 }
 
 #[tokio::test]
+async fn a_network_that_version_18_changed_and_stopped_finishes_what_was_half_done() {
+    take_over(18).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_version_18_restores_a_subnet_whose_member_was_replaced() {
+    restore(18).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_16_changed_and_stopped_finishes_what_was_half_done() {
     take_over(16).await;
 }

@@ -243,6 +243,16 @@ async fn backups_of_version_17_restore_every_row_and_message() {
 }
 
 #[tokio::test]
+async fn a_network_that_version_18_stopped_goes_on_with_every_row_and_message() {
+    take_over(18).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_18_restore_every_row_and_message() {
+    restore(18).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_16_stopped_goes_on_with_every_row_and_message() {
     take_over(16).await;
 }
