@@ -19,7 +19,7 @@ A call with a new pass has three points to decompress, each by 254 squarings and
 | Products by floating-point FMA | On paper a quarter fewer instructions, if rounding is controlled. Not built |
 | **Four independent points in the four lanes, at every step** | Chosen. We found no library that does it, so it is 500 lines of our own, with one `unsafe` call |
 
-The lanes take four neighbouring *digits* of one scalar, and not four points. So their buckets never collide, and adding the buckets up is vectorised too.
+The lanes take four *digits* of one scalar, and not four points. So their buckets never collide, and adding the buckets up is vectorised too.
 
 ## What it gains
 
@@ -36,6 +36,46 @@ That is still 2.2 times the floor. The compiled product has just the multiplicat
 
 **Own cryptography is a risk,** since two replicas that disagree on a signature fork. The code handles no secret and has no special cases. Its tests compare the field with big integers at the largest limbs that it allows,
 decompression with `curve25519-dalek` on every encoding near 0 and p, and sums at every width of digit. The ZIP-215 cases run through it too.
+
+## A sum without buckets
+
+Version 19 has another sum. We first counted every check in a sale of two subnets at 3,750 calls a second each, on a busy Zen 4 VM with IFMA switched off.
+
+| Who checks | Nodes for each call | Calls at once, mostly | µs for each | µs for a call on each node |
+|---|---|---|---|---|
+| the author | 1.1 | 16 to 256 | 29 | 2.5 |
+| its peers | 4.4 | 128 to 512 | 24 | 8.1 |
+
+So repeats are only a tenth above the floor of five, and the batches are large. 83% of the passes were new to their checker. The time is in the arithmetic.
+
+**The field is at its limit.** A product of four lanes has 250 instructions that compute, and took 30 ns where 200 vector additions took 30. On paper, Karatsuba, nine limbs and floating point all come within a tenth of that count.
+So only fewer products help.
+
+| Change | Why |
+|---|---|
+| Sort each window's points by their digits, and keep one running total | A bucket then costs one addition and not two, and a point's addition neither loads nor stores one |
+| Cut the scalars' upper halves into their own windows | Only a third of the terms have them. With the row above, a call among 130 takes 97 additions and not 120, and among 400 it takes 77 and not 90 |
+| Double the final point with its four coordinates in the lanes | A third of the instructions, for 224 doublings |
+| Decompress eight points at a time | A squaring took 15 to 22 ns in place of 19 to 24 |
+| Reduce the sums of scalars once, and join keys without a tree | Three reductions for a signature at most, in place of seven |
+| Each thread keeps its lists | The verifiers had touched 2 MB of fresh pages a second |
+
+These are µs for a call with a new pass, with the two versions in turn in one process. The ranges are of five runs, and the ratio moved between 0.7 and 0.98 from one process to the next, and was once 1.14, for no reason that we found.
+
+| Calls | 16 | 40 | 128 | 400 | 1,000 |
+|---|---|---|---|---|---|
+| before | 31 to 56 | 24 to 44 | 25 to 35 | 16 to 28 | 14 to 26 |
+| after | 24 to 35 | 18 to 28 | 22 to 26 | 13 to 20 | 12 to 18 |
+
+With each build on half of the nodes of that sale, the verifiers took **7.5 µs for a call in place of 9.1**. With IFMA they took 7.5 and 7.7. The changes were not measured apart.
+
+**We again hoped to use it for every size,** and again `curve25519-dalek` won below 22 terms. Straus's method in four lanes would on paper only tie with that.
+
+Reasoned about, and not built:
+
+- *Coefficients of 64 secret bits.* A fifth fewer additions, but a forgery's chance would rise from 2^-127 to 2^-64.
+- *Sparse coefficients,* with 13 digits among 32 windows in place of 16. About 4% of a check.
+- *Remembering the passes of batches that others have checked.* About 0.3 µs at most, less a cache miss on all 13 nodes.
 
 ## One signature at a time
 

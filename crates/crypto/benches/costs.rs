@@ -33,6 +33,13 @@ fn ed25519(library: BatchLibrary) {
     for size in [1, 6, 8, 16, 64, 256, 1024] {
         report(&format!("batch of {size}, each"), size, || batch(size, &|_| false).verify());
     }
+    for size in [1, 8, 63] {
+        report(&format!("batch of {size} known keys, each"), size, || {
+            let mut batch = SignatureBatch::with_library(library);
+            (0..size).for_each(|i| batch.push_known(keys[i].public(), b"call", &message, signatures[i]));
+            batch.verify()
+        });
+    }
     for gap in [1024, 64, 1] {
         report(&format!("search 1024 with 1 in {gap} forged, each"), 1024, || {
             batch(1024, &|i| i % gap == 0).forged()

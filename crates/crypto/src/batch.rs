@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use commonware_codec::Write;
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use commonware_parallel::Sequential;
@@ -9,22 +10,28 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use crate::ed25519::decode;
-use crate::equation::Equation;
+use crate::equation::{Challenged, Equation};
+use crate::kept::{Kept, kept};
 use crate::meter::{self, Operation};
 use crate::{PublicKey, Signature, memo};
 
 /// Below this many signatures, the equation's fixed cost is more than it saves.
 const EQUATION_ENTRIES_MIN: usize = 6;
+/// The same for our own, where a single check is dearer.
+const OWN_EQUATION_ENTRIES_MIN: usize = 2;
+
+/// Of the length before each entry.
+const LENGTH_BYTES: usize = size_of::<u64>();
 
 /// How many signatures of a failed batch are tried together.
 const SEARCH_ENTRIES: usize = 32;
 
 /// Signatures waiting to be checked. The verdict on each is always that of [`PublicKey::verify`].
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct SignatureBatch {
     /// Everything pushed, back to back, so that one fast pass hashes it.
-    transcript: Vec<u8>,
-    entries: Vec<Entry>,
+    transcript: Kept<u8>,
+    entries: Kept<Entry>,
     library: BatchLibrary,
 }
 
@@ -47,13 +54,21 @@ impl Default for BatchLibrary {
     }
 }
 
-/// Where an entry's parts lie in the transcript: key, signature, two lengths, namespace, message.
+/// Where an entry's parts lie in the transcript: `s`, `R`, the key, the namespace's length, the namespace and the message. So what its
+/// challenge hashes is in one piece. Its length comes before it.
 #[derive(Clone, Copy)]
 struct Entry {
     start: usize,
     namespace: usize,
     message: usize,
     end: usize,
+    is_known: bool,
+}
+
+impl Default for SignatureBatch {
+    fn default() -> Self {
+        Self::with_library(BatchLibrary::default())
+    }
 }
 
 impl SignatureBatch {
@@ -63,20 +78,36 @@ impl SignatureBatch {
 
     /// For tests and benchmarks, which must reach both libraries on any processor.
     pub fn with_library(library: BatchLibrary) -> Self {
-        Self { library, ..Self::default() }
+        Self { transcript: kept!(u8), entries: kept!(Entry), library }
     }
 
     pub fn push(&mut self, key: PublicKey, namespace: &[u8], message: &[u8], signature: Signature) {
-        let mut append = |bytes: &[u8]| {
-            self.transcript.extend_from_slice(bytes);
-            self.transcript.len() - bytes.len()
-        };
-        let start = append(&key.0);
-        append(&signature.0);
-        append(&(namespace.len() as u64).to_le_bytes());
-        append(&(message.len() as u64).to_le_bytes());
-        let (namespace, message) = (append(namespace), append(message));
-        self.entries.push(Entry { start, namespace, message, end: self.transcript.len() });
+        self.push_entry(key, namespace, message, signature, false);
+    }
+
+    /// Rule `keys.tables`. The same for a key that will sign many more, and that strangers cannot choose.
+    pub fn push_known(&mut self, key: PublicKey, namespace: &[u8], message: &[u8], signature: Signature) {
+        self.push_entry(key, namespace, message, signature, true);
+    }
+
+    fn push_entry(
+        &mut self,
+        key: PublicKey,
+        namespace: &[u8],
+        message: &[u8],
+        signature: Signature,
+        is_known: bool,
+    ) {
+        let (transcript, (r, s)) = (&mut *self.transcript, signature.0.split_at(32));
+        transcript.extend_from_slice(&((namespace.len() + message.len()) as u64).to_le_bytes());
+        let start = transcript.len();
+        [s, r, &key.0].into_iter().for_each(|part| transcript.extend_from_slice(part));
+        namespace.len().write(transcript);
+        let [namespace, message] = [namespace, message].map(|part| {
+            transcript.extend_from_slice(part);
+            transcript.len() - part.len()
+        });
+        self.entries.push(Entry { start, namespace, message, end: transcript.len(), is_known });
     }
 
     pub fn len(&self) -> usize {
@@ -106,7 +137,7 @@ impl SignatureBatch {
             let run = start..self.len().min(start + SEARCH_ENTRIES);
             let found_before = forged.len();
             if !(hopeful && self.all_valid(run.clone())) {
-                forged.extend(run.filter(|&index| !self.is_valid(self.entries[index])));
+                forged.extend(run.filter(|&index| !self.all_valid(index..index + 1)));
             }
             hopeful = forged.len() == found_before;
         }
@@ -115,49 +146,65 @@ impl SignatureBatch {
 
     fn all_valid(&self, run: Range<usize>) -> bool {
         let entries = &self.entries[run];
-        if entries.iter().any(|entry| PublicKey(*self.array(entry.start)).has_small_order()) {
+        if entries.iter().any(|&entry| PublicKey(*self.key(entry)).has_small_order()) {
             return false;
         }
-        if entries.len() < EQUATION_ENTRIES_MIN {
-            return entries.iter().all(|&entry| self.is_valid(entry));
-        }
-        meter::count(Operation::Ed25519VerifyInBatch, entries.len(), || self.equation_holds(entries))
+        let is_batch = entries.len() >= EQUATION_ENTRIES_MIN;
+        let operation = if is_batch { Operation::Ed25519VerifyInBatch } else { Operation::Ed25519Verify };
+        meter::count(operation, entries.len(), || self.all_hold(entries))
     }
 
-    fn equation_holds(&self, entries: &[Entry]) -> bool {
+    fn all_hold(&self, entries: &[Entry]) -> bool {
         // The memo knows signatures one by one, however each replica happens to group them. So does the stand-in.
         if memo::is_enabled() || crate::stand_in::is_on() {
             return entries.iter().all(|&entry| self.is_valid(entry));
         }
-        // Errors can cancel only if the forger knows the coefficients before choosing the
-        // signatures, and changing any byte of those changes every coefficient.
-        let checked = &self.transcript[entries[0].start..entries[entries.len() - 1].end];
-        let coefficients = ChaCha12Rng::from_seed(blake3::derive_key("tessellate ed25519 batch", checked));
+        #[cfg(target_arch = "x86_64")]
+        if entries.iter().all(|entry| entry.is_known) {
+            return self.hold_without_tables(&crate::known_keys::unproven(entries, |it| {
+                (self.key(it), self.bytes(it))
+            }));
+        }
+        self.hold_without_tables(entries)
+    }
+
+    fn hold_without_tables(&self, entries: &[Entry]) -> bool {
         match self.library {
-            BatchLibrary::Commonware => self.holds_in_commonware(entries, coefficients),
-            BatchLibrary::Own => self.holds_in_own_equation(entries, coefficients),
+            BatchLibrary::Commonware if entries.len() >= EQUATION_ENTRIES_MIN => {
+                self.holds_in_commonware(entries)
+            }
+            BatchLibrary::Own if entries.len() >= OWN_EQUATION_ENTRIES_MIN => {
+                self.holds_in_own_equation(entries)
+            }
+            _ => entries.iter().all(|&entry| self.is_valid(entry)),
         }
     }
 
-    fn holds_in_own_equation(&self, entries: &[Entry], mut coefficients: ChaCha12Rng) -> bool {
-        let (mut equation, mut random) = (Equation::default(), [0; 16]);
-        let are_reduced = entries.iter().all(|&entry| {
-            coefficients.fill_bytes(&mut random);
-            let (namespace, message) = self.signed(entry);
-            let signed = commonware_utils::union_unique(namespace, message);
-            let [key, r, s] = [0, 32, 64].map(|offset| self.array(entry.start + offset));
-            equation.add(key, [r, s], &signed, u128::from_le_bytes(random))
-        });
-        are_reduced && equation.holds()
+    /// Errors can cancel only if the forger knows the coefficients before choosing the signatures, and changing any byte of those
+    /// changes every coefficient.
+    fn coefficients(&self, entries: &[Entry]) -> ChaCha12Rng {
+        let checked = &self.transcript[entries[0].start - LENGTH_BYTES..entries[entries.len() - 1].end];
+        ChaCha12Rng::from_seed(blake3::derive_key("tessellate ed25519 batch", checked))
     }
 
-    fn holds_in_commonware(&self, entries: &[Entry], mut coefficients: ChaCha12Rng) -> bool {
+    fn holds_in_own_equation(&self, entries: &[Entry]) -> bool {
+        let (mut coefficients, mut random) = (self.coefficients(entries), [0; 16]);
+        let mut equation = Equation::new();
+        for &entry in entries {
+            let Some(signature) = Challenged::read(self.bytes(entry)) else { return false };
+            coefficients.fill_bytes(&mut random);
+            equation.add(signature, u128::from_le_bytes(random));
+        }
+        equation.holds()
+    }
+
+    fn holds_in_commonware(&self, entries: &[Entry]) -> bool {
         let decoded: Vec<(VerifyingKey, signing::Signature)> = entries
             .iter()
-            .map(|entry| (decode(self.array::<32>(entry.start)), decode(self.array::<64>(entry.start + 32))))
+            .map(|&entry| (decode(self.key(entry)), decode(&self.signature(entry).0)))
             .collect();
         VerifyingKey::verify_batch(
-            &mut coefficients,
+            &mut self.coefficients(entries),
             &decoded,
             |index, (public_key, signature)| {
                 let (namespace, message) = self.signed(entries[index]);
@@ -169,15 +216,23 @@ impl SignatureBatch {
 
     fn is_valid(&self, entry: Entry) -> bool {
         let (namespace, message) = self.signed(entry);
-        let signature = Signature(*self.array(entry.start + 32));
-        PublicKey(*self.array(entry.start)).verify(namespace, message, &signature)
+        PublicKey(*self.key(entry)).verify(namespace, message, &self.signature(entry))
     }
 
     fn signed(&self, entry: Entry) -> (&[u8], &[u8]) {
         (&self.transcript[entry.namespace..entry.message], &self.transcript[entry.message..entry.end])
     }
 
-    fn array<const N: usize>(&self, start: usize) -> &[u8; N] {
-        self.transcript[start..].first_chunk().expect("an entry starts with its key and signature")
+    fn bytes(&self, entry: Entry) -> &[u8] {
+        &self.transcript[entry.start..entry.end]
+    }
+
+    fn key(&self, entry: Entry) -> &[u8; 32] {
+        &self.bytes(entry).as_chunks().0[2]
+    }
+
+    fn signature(&self, entry: Entry) -> Signature {
+        let (parts, _) = self.bytes(entry).as_chunks::<32>();
+        Signature(bytemuck::must_cast([parts[1], parts[0]]))
     }
 }

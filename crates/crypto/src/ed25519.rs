@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use crate::meter::{self, Operation};
 use crate::newtype::bytes_newtype;
-use crate::{BatchLibrary, memo, stand_in};
+use crate::{BatchLibrary, SignatureBatch, memo, stand_in};
 
 const VERIFY: &str = "ed25519 verify";
 
@@ -68,6 +68,14 @@ impl PublicKey {
     #[must_use]
     pub fn verify(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
         meter::count(Operation::Ed25519Verify, 1, || self.verify_uncounted(namespace, message, signature))
+    }
+
+    /// Rule `keys.tables`. The same for a key that will sign many more, and that strangers cannot choose.
+    #[must_use]
+    pub fn verify_known(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {
+        let mut batch = SignatureBatch::new();
+        batch.push_known(*self, namespace, message, *signature);
+        batch.verify()
     }
 
     fn verify_uncounted(&self, namespace: &[u8], message: &[u8], signature: &Signature) -> bool {

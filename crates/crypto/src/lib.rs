@@ -11,6 +11,9 @@ mod batch;
 mod ed25519;
 mod equation;
 mod hash;
+mod kept;
+#[cfg(target_arch = "x86_64")]
+mod known_keys;
 pub mod memo;
 pub mod meter;
 mod newtype;

@@ -150,7 +150,12 @@ impl Batch {
         for batch in batches {
             let Some((author, signature)) = batch.origin.author else { continue };
             let key = subnet.member(author).filter(|_| batch.epoch() == subnet.epoch)?.link;
-            signatures.push(key, AUTHOR_NAMESPACE, &encode(&(batch.epoch(), batch.contents)), signature);
+            signatures.push_known(
+                key,
+                AUTHOR_NAMESPACE,
+                &encode(&(batch.epoch(), batch.contents)),
+                signature,
+            );
         }
         Some(signatures)
     }

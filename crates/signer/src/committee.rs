@@ -82,7 +82,7 @@ impl Committee {
         let (mut batch, mut votes) = (SignatureBatch::new(), Vec::new());
         for &(voter, signature) in signatures {
             if let Some(member) = self.subnet().member(voter) {
-                batch.push(member.voting, NAMESPACE, &message, signature);
+                batch.push_known(member.voting, NAMESPACE, &message, signature);
                 votes.push(CheckedVote { voter, vote: Vote { ballot, signature } });
             }
         }

@@ -15,7 +15,7 @@
 //! epoch without blaming the sender. It counts that subnet's newcomers as failed under `streams.partners`,
 //! since they have yet to fetch the state.
 
-use tess_crypto::{PublicKey, SignatureBatch};
+use tess_crypto::{PublicKey, Signature, SignatureBatch};
 use tess_protocol::{Batch, CertifiedSlice, Endorsement, Network, NetworkId, SubnetId};
 use tess_routing::SliceSpan;
 
@@ -34,7 +34,12 @@ pub fn verify_vouched(network: &Network, here: SubnetId, batch: &Batch) -> Optio
 /// Adds the signatures on a carrier's slices, under the keys that its batch names.
 pub fn add_carried_signatures(network: NetworkId, batch: &Batch, signatures: &mut SignatureBatch) {
     if !batch.endorsers().is_empty() {
-        add_signatures(network, endorsements(batch.parcels()), batch.endorsers(), signatures);
+        add_signatures(
+            network,
+            endorsements(batch.parcels()),
+            batch.endorsers(),
+            |key, namespace, message, signature| signatures.push(key, namespace, message, signature),
+        );
     }
 }
 
@@ -53,7 +58,9 @@ pub(crate) fn are_genuine<'a>(
 ) -> bool {
     let Some(keys) = endorsers(network, endorsements.clone()) else { return false };
     let mut signatures = SignatureBatch::new();
-    add_signatures(network.id, endorsements, &keys, &mut signatures);
+    add_signatures(network.id, endorsements, &keys, |key, namespace, message, signature| {
+        signatures.push_known(key, namespace, message, signature)
+    });
     signatures.verify()
 }
 
@@ -84,14 +91,14 @@ fn add_signatures<'a>(
     network: NetworkId,
     endorsements: impl Iterator<Item = &'a Endorsement>,
     keys: &[PublicKey],
-    batch: &mut SignatureBatch,
+    mut push: impl FnMut(PublicKey, &[u8], &[u8], Signature),
 ) {
     let mut keys = keys.iter();
     for Endorsement { header, epoch, signatures, .. } in endorsements {
         let message = Endorsement::message(network, *epoch, header);
         for signature in signatures {
             let key = keys.next().expect("a batch without a key for each signature is malformed");
-            batch.push(*key, Endorsement::NAMESPACE, &message, *signature);
+            push(*key, Endorsement::NAMESPACE, &message, *signature);
         }
     }
 }

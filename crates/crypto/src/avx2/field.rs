@@ -27,6 +27,9 @@ const fn mask(limb: usize) -> i64 {
 /// All ones in the lanes for which something holds, and zeros in the others.
 pub(super) type Lanes = __m256i;
 
+/// A [`Field`] with two limbs in each word. It may have an excess of up to 63.
+pub(super) type Pairs = [__m256i; 5];
+
 /// Four field elements.
 #[derive(Clone, Copy)]
 pub(super) struct Field(pub(super) [__m256i; 10]);
@@ -52,6 +55,37 @@ impl Field {
         Self(limbs)
     }
 
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn pack(&self) -> Pairs {
+        let mut pairs = [_mm256_setzero_si256(); 5];
+        for_limbs!(I in [0, 2, 4, 6, 8], {
+            pairs[I / 2] = _mm256_or_si256(self.0[I], _mm256_slli_epi64::<32>(self.0[I + 1]));
+        });
+        pairs
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn unpack(pairs: Pairs) -> Self {
+        let mut limbs = Self::ZERO.0;
+        for_limbs!(I in [0, 2, 4, 6, 8], {
+            limbs[I] = _mm256_and_si256(pairs[I / 2], _mm256_set1_epi64x(u32::MAX.into()));
+            limbs[I + 1] = _mm256_srli_epi64::<32>(pairs[I / 2]);
+        });
+        Self(limbs)
+    }
+
+    /// 2p less a value that has an excess of 1.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn negate_packed(mut pairs: Pairs) -> Pairs {
+        for (pair, twice_p) in pairs.iter_mut().zip(Self::ZERO.sub(&Self::ZERO).pack()) {
+            *pair = _mm256_sub_epi32(twice_p, *pair);
+        }
+        pairs
+    }
+
     /// The excesses add up.
     #[inline]
     #[target_feature(enable = "avx2")]
@@ -74,9 +108,18 @@ impl Field {
     }
 
     /// This value may have an excess of 8, so that no sum passes 64 bits. `other` may have 3, so that 19 times a limb fits in 32.
-    #[inline(never)]
+    #[inline]
     #[target_feature(enable = "avx2")]
     pub(super) fn mul(&self, other: &Self) -> Self {
+        let mut product = Self::ZERO;
+        self.mul_into(other, &mut product);
+        product
+    }
+
+    /// The same without a copy.
+    #[inline(never)]
+    #[target_feature(enable = "avx2")]
+    pub(super) fn mul_into(&self, other: &Self, product: &mut Self) {
         let (wrapped, mut sums) = (other.times_19(), Self::ZERO.0);
         for_limbs!(I, {
             let doubled = _mm256_add_epi32(self.0[I], self.0[I]);
@@ -87,7 +130,7 @@ impl Field {
                 sums[(I + J) % 10] = _mm256_add_epi64(sums[(I + J) % 10], _mm256_mul_epu32(left, right));
             });
         });
-        Self(sums).carried()
+        *product = Self(sums).carried();
     }
 
     /// For an excess of up to 3.
@@ -193,16 +236,31 @@ impl Field {
         Self(limbs)
     }
 
-    /// This value to the power of (p - 5) / 8, which is 2^252 - 3.
+    /// The lanes in another order, which has two bits for each.
+    #[inline]
     #[target_feature(enable = "avx2")]
-    pub(super) fn pow_p58(&self) -> Self {
-        // `ones_n` has an exponent of n ones in binary.
-        let ones_2 = self.squared(1).mul(self);
-        let ones_5 = ones_2.squared(2).mul(&ones_2).squared(1).mul(self);
-        let ones_10 = ones_5.squared(5).mul(&ones_5);
-        let ones_25 = ones_10.squared(10).mul(&ones_10).squared(5).mul(&ones_5);
-        let ones_50 = ones_25.squared(25).mul(&ones_25);
-        let ones_125 = ones_50.squared(50).mul(&ones_50).squared(25).mul(&ones_25);
-        ones_125.squared(125).mul(&ones_125).squared(2).mul(self)
+    pub(super) fn shuffled<const ORDER: i32>(&self) -> Self {
+        let mut limbs = self.0;
+        for_limbs!(I, { limbs[I] = _mm256_permute4x64_epi64::<ORDER>(limbs[I]) });
+        Self(limbs)
+    }
+
+    /// Each value to the power of (p - 5) / 8, which is 2^252 - 3.
+    #[target_feature(enable = "avx2")]
+    pub(super) fn pow_p58<const N: usize>(values: [Self; N]) -> [Self; N] {
+        // In binary, each step appends so many zeros to the exponent, and adds that of an earlier step. The first has the exponent 1,
+        // and the next ten have 2, 4, 5, 10, 20, 25, 50, 100, 125 and 250 ones.
+        const STEPS: [(usize, usize); 11] =
+            [(1, 0), (2, 1), (1, 0), (5, 3), (10, 4), (5, 3), (25, 6), (50, 7), (25, 6), (125, 9), (2, 0)];
+        let mut powers = [values; STEPS.len() + 1];
+        for (step, (zeros, earlier)) in STEPS.into_iter().enumerate() {
+            let (done, next) = powers.split_at_mut(step + 1);
+            let mut shifted = done[step];
+            for _ in 0..zeros {
+                shifted.iter_mut().for_each(|it| it.square_in_place());
+            }
+            (0..N).for_each(|it| shifted[it].mul_into(&done[earlier][it], &mut next[0][it]));
+        }
+        powers[STEPS.len()]
     }
 }

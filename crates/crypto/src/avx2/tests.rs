@@ -1,5 +1,4 @@
 //! The vector code against big integers and against `curve25519-dalek`.
-#![allow(unsafe_code)]
 
 use bytemuck::cast;
 use curve25519_dalek::constants::{ED25519_BASEPOINT_COMPRESSED, EIGHT_TORSION};
@@ -10,7 +9,8 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use super::field::Field;
-use super::{Term, evaluate};
+use super::sum::is_small;
+use super::{Claim, Comb, Term, comb};
 
 fn run(test: unsafe fn(&mut ChaCha12Rng)) {
     if is_x86_feature_detected!("avx2") {
@@ -40,6 +40,21 @@ fn field(random: &mut ChaCha12Rng, excess: u64) -> Field {
         let most = limb_max(limb, excess);
         cast([most, random.next_u64() % 2 * most, random.next_u64() % most, random.next_u64() % most])
     }))
+}
+
+/// The extreme values make long carries, equal and opposite points, and the largest digits.
+fn awkward_scalar(random: &mut ChaCha12Rng) -> Scalar {
+    match random.next_u32() % 9 {
+        0 => Scalar::from(random.next_u32() % 3) - Scalar::ONE,
+        1 => Scalar::from(u128::MAX >> (random.next_u32() % 3)),
+        2 => Scalar::from(u128::from_le_bytes([0x80; 16])),
+        3 => Scalar::from(1u128 << (random.next_u32() % 4 * 32 + 31)),
+        _ => Scalar::from_bytes_mod_order(bytes(random)),
+    }
+}
+
+fn with_torsion(random: &mut ChaCha12Rng, logarithm: &Scalar) -> [u8; 32] {
+    (EdwardsPoint::mul_base(logarithm) + EIGHT_TORSION[random.next_u32() as usize % 8]).compress().0
 }
 
 fn p() -> BigUint {
@@ -99,7 +114,7 @@ fn exactly_the_encodings_that_dalek_reads_are_points_and_the_same_ones() {
             let mut terms = [(ED25519_BASEPOINT_COMPRESSED.0, Scalar::ZERO); 6];
             terms[index / 4 % 5] = (encoding, Scalar::from(u8::from(point.is_some())));
             terms[5] = ((-point.unwrap_or_default()).compress().0, Scalar::ONE);
-            assert_eq!(evaluate(&terms, 4), point.is_some(), "{encoding:02x?}");
+            assert_eq!(is_small(&terms, |_| 8), point.is_some(), "{encoding:02x?}");
         }
     }
     run(test);
@@ -109,29 +124,50 @@ fn exactly_the_encodings_that_dalek_reads_are_points_and_the_same_ones() {
 fn with_digits_of_any_width_a_sum_is_small_until_one_bit_of_a_scalar_is_added() {
     #[target_feature(enable = "avx2")]
     fn test(random: &mut ChaCha12Rng) {
-        for (bits, count) in (4..=8).flat_map(|bits| (0..30).chain([700]).map(move |count| (bits, count))) {
+        for (windows, count) in (4..=11).flat_map(|it| (0..30).chain([700]).map(move |count| (it, count))) {
             let (mut terms, mut sum) = (Vec::<Term>::new(), Scalar::ZERO);
             for _ in 0..count {
-                // The extreme values make long carries, equal and opposite points, and full buckets.
-                let [logarithm, scalar] = [(); 2].map(|()| match random.next_u32() % 8 {
-                    0 => Scalar::from(random.next_u32() % 3) - Scalar::ONE,
-                    1 => Scalar::from(u128::MAX >> (random.next_u32() % 3)),
-                    2 => Scalar::from(u128::from_le_bytes([0x80; 16])),
-                    _ => Scalar::from_bytes_mod_order(bytes(random)),
-                });
-                let point =
-                    EdwardsPoint::mul_base(&logarithm) + EIGHT_TORSION[random.next_u32() as usize % 8];
-                terms.push((point.compress().0, scalar));
+                let [logarithm, scalar] = [(); 2].map(|()| awkward_scalar(random));
+                terms.push((with_torsion(random, &logarithm), scalar));
                 sum += logarithm * scalar;
             }
             terms.push((ED25519_BASEPOINT_COMPRESSED.0, -sum));
-            assert!(evaluate(&terms, bits));
+            assert!(is_small(&terms, |_| windows));
             let mut error = Scalar::ONE;
             for bit in 0..253 {
                 terms[count].1 = error - sum;
-                assert!(bit % 30 != count % 30 || !evaluate(&terms, bits));
+                assert!(bit % 30 != count % 30 || !is_small(&terms, |_| windows));
                 error += error;
             }
+        }
+    }
+    run(test);
+}
+
+#[test]
+fn combs_accept_exactly_the_usual_encoding_of_the_right_point() {
+    #[target_feature(enable = "avx2")]
+    fn test(random: &mut ChaCha12Rng) {
+        let encoded = |logarithm: &Scalar| EdwardsPoint::mul_base(logarithm).compress().0;
+        let base = Comb::new(&ED25519_BASEPOINT_COMPRESSED.0).unwrap();
+        let keys = [(); 20].map(|()| awkward_scalar(random));
+        let keys = keys.map(|secret| (secret, Comb::new(&encoded(&secret)).unwrap()));
+        let mut error = Scalar::ONE;
+        for round in 0..1_024 {
+            let mut claims = Vec::from_iter((0..2 + round % 11).map(|_| {
+                let (secret, key) = &keys[random.next_u32() as usize % keys.len()];
+                let [s, h] = [(); 2].map(|()| awkward_scalar(random));
+                Claim { key, r: encoded(&(s - h * secret)), s, h }
+            }));
+            assert_eq!(comb::check(&base, &claims), vec![true; claims.len()]);
+            let wrong = [(); 2].map(|()| random.next_u32() as usize % claims.len());
+            claims[wrong[0]].s += error;
+            claims[wrong[1]].r[round / 8 % 32] ^= u8::from(wrong[0] != wrong[1]) << (round % 8);
+            assert_eq!(
+                comb::check(&base, &claims),
+                Vec::from_iter((0..claims.len()).map(|it| !wrong.contains(&it)))
+            );
+            error = if round % 253 == 252 { Scalar::ONE } else { error + error };
         }
     }
     run(test);

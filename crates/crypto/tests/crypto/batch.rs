@@ -47,3 +47,23 @@ fn a_signature_is_bound_to_its_namespace() {
     }
     assert_eq!(batch.forged(), [11, 12, 13]);
 }
+
+/// Rule `keys.tables`. New keys keep coming, so some signatures of each batch have a table and some have none.
+#[test]
+fn exactly_the_forgeries_are_named_among_known_keys() {
+    for round in 0..100usize {
+        let (mut batch, size) = (SignatureBatch::new(), 1 + round % 40);
+        let forged = Vec::from_iter((0..size).filter(|index| round % 3 != 0 && (index + round) % 7 == 0));
+        for index in 0..size {
+            let key = SecretKey::from_seed([(round / 4 + index % 13) as u8; 32]);
+            let signed = if forged.contains(&index) { round + 1 } else { round };
+            batch.push_known(
+                key.public(),
+                b"vote",
+                &round.to_le_bytes(),
+                key.sign(b"vote", &signed.to_le_bytes()),
+            );
+        }
+        assert_eq!((batch.verify(), batch.forged()), (forged.is_empty(), forged));
+    }
+}

@@ -27,6 +27,12 @@ fn agreed_verdict(key: PublicKey, namespace: &[u8], message: &[u8], signature: S
     let verdict = !is_small && reference_verdict(key, namespace, message, signature);
     assert_eq!(key.verify(namespace, message, &signature), verdict, "alone: {key} {signature}");
 
+    // A known key gets its table on the way.
+    assert!(
+        (0..10).all(|_| key.verify_known(namespace, message, &signature) == verdict),
+        "{key} {signature}"
+    );
+
     let honest = SecretKey::from_seed([1; 32]);
     // Only the largest reaches our vector code.
     for (library, fillers) in [(BatchLibrary::Commonware, 9), (BatchLibrary::Own, 9), (BatchLibrary::Own, 40)]
