@@ -1620,3 +1620,8 @@ The counters of TypeScript's `upgrades.test.ts` share a tenant, and only some ge
 ## A call that outlived its test
 
 "a module is read once, though its user sees a newer height meanwhile" makes a call for each read that its relays see. In one run of four, a call was still out when the file's network stopped, and its error failed the file. The test now waits for its calls, and begins none after its read.
+
+## Beside rule `epoch.linked`
+
+`a_node_logs_no_handover_of_the_other_chain` was expected to fail. It reads the final height at a start, which also comes from the proof in the key folder, so it would have failed though the log was clean. It now puts the key folder back first, as the manual's steps do. It still fails without the fix.
+The story that it shares with `a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch` now ends its partition itself, which that test's next step did.

@@ -848,5 +848,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4461 | [a kept chain waited for a subnet that knew the other chain's epoch](bug-4461-a-kept-chain-waited-for-a-running-subnet.md) |
 | 4462 | [restored nodes waited for a leaver](bug-4462-restored-nodes-waited-for-a-leaver.md) |
 | 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) (open) |
-| 4463 | [the last copy of a lost chain was written over after a handover](bug-4463-a-lost-disk-was-written-over.md) (open) |
+| 4463 | [the last copy of a lost chain was written over after a handover](bug-4463-a-lost-disk-was-written-over.md) |
 | 4203 | [a larger subnet never heard of a smaller one's new members](bug-4203-a-larger-subnet-was-not-told.md) |

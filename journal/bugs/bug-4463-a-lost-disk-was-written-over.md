@@ -17,7 +17,27 @@ Two earlier forms of it passed without the fix, since the simulated node compute
 
 **Cost.** While a node fetches a state that its blocks reach, it hashes those blocks each time that it asks for offers. That was not measured.
 
-**What is left.** The node can log the other chain's handover before it stops. Its state and blocks are kept, but the folder then opens only with the other chain's keys, so "Two chains" fails.
+**What that left.** The node could log the other chain's handover before it stopped. Its state and blocks were kept, but the folder then opened only with the other chain's keys, so "Two chains" failed.
 The tester saw that in 3 of 12 tries.
 
 With the fix, on a heavily loaded machine, no disk was written over in 16 tries of the tester's script, and each kept its chain. Twelve of those used a copy from before the start.
+
+## The second fix
+
+It is rule `epoch.linked`. A node that enters an epoch across a gap logs nothing of it until the gap is linked to its own blocks: by hash, by a state whose ancestry is proven, or by the members' skip.
+
+| Option | Verdict |
+|---|---|
+| Prove the ancestry before *entering* | The key folder may have the proof already, and no node may then start in the earlier epoch. A survivor must also be in the new epoch to report that it is stranded, and to be heard by restored nodes |
+| **Enter, but hear no block and hold the log back** | Chosen. Consensus still says where it is, so restored nodes do not wait for it. A skip needs no proof, which was the objection to proving |
+| Log all, and cut the log's end off at a start with older keys | It destroys votes and batches when an operator has only put back an old key folder. And with the newer keys, the other chain's blocks would be replayed on this chain's state |
+| Log all, and take it back when the node stops | An operator who sees the mistake, and kills the node first, would lose the folder |
+
+Three things had to wait besides blocks. A mark of the other epoch would have kept every copy from voting below its round, in that chain's own next epoch. A header, signed for a root that came of two chains, would have
+contradicted every copy's later replay. And the old shares stay, unless the node has lost its seat: a leaver has nobody to link its gap, and must erase them.
+
+The node still keeps the proof in its key folder, and may still execute the other chain's blocks in memory. Step 5 of "Two chains" therefore puts back that node's safe copies too.
+
+**Tests.** `a_lost_chain_is_brought_back_from_a_disk_that_has_run_beside_the_other_chains_epoch` plays the manual's steps, after a stop and after a kill. `a_node_logs_no_handover_of_the_other_chain` now passes.
+
+**Cost.** A node that is two or more blocks behind at a handover neither votes nor serves until it has fetched them, which takes a round trip for each 128. One that needs a snapshot votes only once that has been fetched for half a second, or is complete.

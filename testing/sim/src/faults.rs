@@ -65,6 +65,10 @@ impl Sim {
         }
     }
 
+    pub fn copy_of_disk(&self, number: usize) -> MemoryDisk {
+        self.nodes[number].disk.fork()
+    }
+
     /// What `tess backup` keeps of this node: its checkpoint, and no log.
     pub fn backup(&self, number: usize) -> MemoryDisk {
         let copy = self.nodes[number].disk.fork();

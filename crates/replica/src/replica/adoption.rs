@@ -42,11 +42,13 @@ impl Replica {
         }
         self.store.fill_gap(blocks.clone());
         self.store.fill_gap_with_skip_blocks(now, from, &blocks);
+        self.review_link();
     }
 
     /// Has consensus go on from a certified block, unless it is past that. The log's later records join that block.
     fn jump(&mut self, now: Time, block: &Block, certificate: Certificate) {
         let proof = self.consensus.signer().committee().check_certificate(&certificate);
+        self.link_through(block);
         self.out.append(Entry::Base(block.clone(), Box::new(certificate)));
         self.consensus.jump(now, block.clone(), proof.expect("it was checked when offered"));
         self.batches.pool.skip_ahead();

@@ -6,7 +6,7 @@
 //! and `start.repaired`. It never signs for an earlier epoch again, whatever the data folder holds. If it was
 //! serving, it goes on meanwhile.
 //!
-//! A node may pass over whole epochs, and fetch their blocks or a snapshot as after any absence. It starts in
+//! A node may pass over whole epochs, and fetch their blocks or a snapshot first (`epoch.linked`). It starts in
 //! the epoch of its checkpoint, if that is later. Without a seat, it takes no part except to show the change.
 //!
 //! **`epoch.leavers`.** A node that has lost its seat answers every waiting call with `Unavailable`. It still
@@ -38,7 +38,7 @@ use tess_signer::{Finalized, Signer};
 use tess_streams::Endorser;
 
 use super::Replica;
-use crate::job::{Entry, Task};
+use crate::job::Task;
 use crate::key_store::{KeptChange, KeyTask};
 use crate::{KeyStore, PeerMessage, Timing};
 
@@ -327,7 +327,8 @@ impl Replica {
             self.pending.give_up_all(now, &mut self.out);
         }
         let epoch = self.consensus.epoch();
-        if self.handover.erased_before < epoch && self.is_member() && self.consensus.is_repaired() {
+        let is_repaired = self.is_member() && self.unlinked.is_none() && self.consensus.is_repaired();
+        if self.handover.erased_before < epoch && is_repaired {
             self.handover.goes_on_serving = false;
             self.erase_shares_before(epoch);
         }
@@ -366,12 +367,12 @@ impl Replica {
 
     /// The certificate may have come before consensus had finalized the block, or long before.
     fn finalize_last(&mut self, now: Time, last: Block, certificate: Certificate) {
-        let height = last.height;
-        self.out.append(Entry::Base(last.clone(), Box::new(certificate)));
+        let (height, own) = (last.height, self.store.newest_block().cloned().unwrap_or_default());
         if height <= self.store.executed_height() {
-            return;
+            return self.log_handover(own, last, certificate);
         }
-        self.store.finalized(last);
+        self.store.finalized(last.clone());
+        self.log_handover(own, last, certificate);
         self.retention.expect(certificate);
         self.lacks_state_of = self.lacks_state_of.map(|lacked| lacked.max(height));
         let (unseen, log_from) = (self.consensus.finalized().next(), self.store.unbroken_from());

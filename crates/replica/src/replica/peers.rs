@@ -72,7 +72,11 @@ impl Replica {
             return self.on_other_epoch(from, &message);
         }
         match message {
-            PeerMessage::Consensus(_, message) => self.consensus.handle(now, from, message),
+            PeerMessage::Consensus(_, message) => {
+                if self.may_hear(&message) {
+                    self.consensus.handle(now, from, message)
+                }
+            }
             PeerMessage::Batch(batch) => {
                 self.fetch_changes_for(sender, batch.parcels());
                 self.batches.pool.add(now, from, batch.clone());

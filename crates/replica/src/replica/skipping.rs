@@ -57,6 +57,7 @@ impl Replica {
         self.batches.pool.stop_gathering();
         self.retention.need_checkpoint(first.height, &mut self.out);
         self.out.state(StateTask::SkipTo(Box::new((change.config.clone(), first))));
+        self.link();
     }
 
     /// The lost chain may have a certificate for the state after the epoch's first block. If this chain had one too, a node that
@@ -90,6 +91,7 @@ impl Replica {
             && self.consensus.signer().committee().was_final_in(earlier, block, &quorum)
         {
             self.store.finalized(block.clone());
+            self.review_link();
         }
     }
 }

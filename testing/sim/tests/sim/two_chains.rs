@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_disk::Disk;
 use tess_protocol::{CellId, Epoch, Header, Height, NodeSet, SubnetId};
 use tess_replica::{PeerMessage, WorkerKind};
 use tess_sim::{Setup, Sim};
@@ -73,22 +74,31 @@ fn a_node_stops_with_its_state_intact_if_its_peers_are_on_another_chain() {
 /// The same, and the others have then changed their epoch, above the last block of node 3. For half of the seeds, that node took
 /// part on another disk, so its key folder has the proof.
 fn forked_and_handed_over(seed: u64, is_resharing: bool, time: Duration) -> Sim {
-    let (mut sim, cell) = forked(seed, false, if seed.is_multiple_of(2) { 10 * SECOND } else { 90 * SECOND });
+    let (mut sim, cell) = forked(seed, false, other_chains_time(seed));
+    hand_over_without_the_disk(&mut sim, cell, seed, is_resharing, time);
+    sim
+}
+
+fn other_chains_time(seed: u64) -> Duration {
+    if seed.is_multiple_of(2) { 10 * SECOND } else { 90 * SECOND }
+}
+
+fn hand_over_without_the_disk(sim: &mut Sim, cell: CellId, seed: u64, is_resharing: bool, time: Duration) {
     let took_part = seed % 4 < 2;
     if took_part {
         sim.save_disk([3]);
         sim.wipe([3]);
     }
-    add(&mut sim, cell, 1);
+    add(sim, cell, 1);
     sim.begin_handover(0, is_resharing.then_some(&[]));
     sim.run_for(time);
     if took_part {
         sim.partition([3]);
         sim.rewind([3]);
         sim.kill([3]);
+        sim.heal([3]);
     }
     assert_eq!(sim.known_epoch(0, 0), Epoch(1));
-    sim
 }
 
 fn hold_offers_back(sim: &mut Sim) {
@@ -123,18 +133,50 @@ fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
     }
 }
 
-/// What is left of bug 4463. With that block in its log, the folder opens only with the other chain's keys.
+/// Bug 4463. With that block in its log, the folder would open only with the other chain's keys.
 #[test]
-#[should_panic(expected = "its log has the other chain's handover")]
 fn a_node_logs_no_handover_of_the_other_chain() {
     let mut sim = forked_and_handed_over(2, true, 10 * SECOND);
-    let (finalized, ..) = replay_alone(&mut sim);
+    let ((finalized, ..), copies) = (replay_alone(&mut sim), sim.safe_copies());
     hold_offers_back(&mut sim);
 
     sim.start([3]);
     assert!(sim.run_until(30 * SECOND, |sim| !sim.halts(3).is_empty()));
 
+    sim.put_back([3], &copies);
     assert_eq!(replay_alone(&mut sim).0, finalized, "its log has the other chain's handover");
+}
+
+/// Bug 4463. The node runs until it stops by itself, or is stopped first. The operators then keep its chain, by the manual's steps.
+#[test]
+fn a_lost_chain_is_brought_back_from_a_disk_that_has_run_beside_the_other_chains_epoch() {
+    for (seed, milliseconds) in (0..).zip([30_000; 4].into_iter().chain([300; 4])) {
+        for is_resharing in [false, true] {
+            println!("seed {seed}, {is_resharing}");
+            let (mut sim, cell) = forked(seed, false, other_chains_time(seed));
+            let copies = sim.safe_copies();
+            hand_over_without_the_disk(&mut sim, cell, seed, is_resharing, 10 * SECOND);
+            hold_offers_back(&mut sim);
+            sim.start([3]);
+            sim.run_until(Duration::from_millis(milliseconds), |sim| !sim.halts(3).is_empty());
+
+            sim.kill(0..4);
+            sim.meddle(|_| {});
+            sim.put_back(0..4, &copies);
+            sim.allow_second_final_block();
+            sim.forget_history(SubnetId(0), Height(1));
+            let copy = sim.copy_of_disk(3);
+            copy.open("restored").unwrap();
+            sim.restore(0..3, &copy);
+            sim.start([3]);
+
+            (0..4).for_each(|node| comes_back(&mut sim, node, 20 * SECOND));
+            assert_eq!(add(&mut sim, cell, 1), 491);
+            // It passes the heights of the other chain.
+            sim.run_for(120 * SECOND);
+            assert_eq!(add(&mut sim, cell, 1), 492);
+        }
+    }
 }
 
 /// The lost blocks are dated ahead, at a time through which the other chain then runs without a gap.
