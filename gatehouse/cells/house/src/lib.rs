@@ -15,8 +15,15 @@ pub type Seat = u32;
 
 /// A client, by the first half of its key. Matching a given one would take 2^128 tries.
 #[data]
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct Holder(pub [u8; 16]);
+
+/// In a cell, arrays are compared a byte at a time.
+impl PartialEq for Holder {
+    fn eq(&self, other: &Self) -> bool {
+        u128::from_le_bytes(self.0) == u128::from_le_bytes(other.0)
+    }
+}
 
 impl Holder {
     pub fn of(key: &PublicKey) -> Self {

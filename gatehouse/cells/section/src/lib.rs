@@ -11,7 +11,7 @@ use gatehouse_house::live::ClientCall;
 use gatehouse_house::{
     Ballast, Holder, Refusal, Seat, Stamp, StateKind, TERMS, Terms, require, require_owner,
 };
-pub use page::{Claim, PAGE_SEATS, Page};
+pub use page::{Claim, PAGE_SEATS, Page, RUN_SEATS_MAX};
 use tess_cell::prelude::*;
 
 const STATE: StateKind = StateKind { is_live: cfg!(feature = "live") };
@@ -51,42 +51,36 @@ fn age(draws: gatehouse_house::live::Draws) -> Result<(), Refusal> {
 }
 
 #[call]
-pub fn hold(seats: Vec<Seat>) -> Step<(), Refusal> {
+pub fn hold(mut seats: Vec<Seat>) -> Step<(), Refusal> {
     STATE.begin(ClientCall::Hold { seats: &seats });
     STATE.finish(|| {
         let (holder, terms) = (Holder::calling()?, Terms::get());
         terms.require_party(&seats)?;
         let mut chart = Chart::of(&terms);
-        let mut fresh = Vec::with_capacity(seats.len());
-        for seat in seats {
-            match chart.claim(seat) {
-                Some(claim) => require(claim.is_held_by(holder), Refusal::Taken)?,
-                None => fresh.push(seat),
-            }
+        // A seat that the caller holds already keeps its first expiry.
+        if chart.held_among(&seats, holder).ok_or(Refusal::Taken)? > 0 {
+            seats.retain(|seat| chart.claim(*seat).is_none());
         }
 
         let until_us = cell::time_us().saturating_add(terms.hold_us);
-        require(chart.held_by(holder) + fresh.len() as u32 <= terms.limit, Refusal::Limit)?;
-        for seat in fresh {
-            chart.set(seat, Some(Claim::Held { holder, until_us }));
-        }
+        require(chart.held_by(holder) + seats.len() as u32 <= terms.limit, Refusal::Limit)?;
+        chart.set(&seats, Some(Claim::Held { holder, until_us }));
         chart.save();
         Ok(())
     })
 }
 
 #[call]
-pub fn release(seats: Vec<Seat>) -> Step<(), Refusal> {
+pub fn release(mut seats: Vec<Seat>) -> Step<(), Refusal> {
     STATE.begin(ClientCall::Release { seats: &seats });
     STATE.finish(|| {
         let (holder, terms) = (Holder::calling()?, Terms::get());
         terms.require_party(&seats)?;
         let mut chart = Chart::of(&terms);
-        for seat in seats {
-            if chart.claim(seat).is_some_and(|claim| claim.is_held_by(holder)) {
-                chart.set(seat, None);
-            }
+        if chart.held_among(&seats, holder) != Some(seats.len() as u32) {
+            seats.retain(|seat| chart.claim(*seat).is_some_and(|claim| claim.is_held_by(holder)));
         }
+        chart.set(&seats, None);
         chart.save();
         Ok(())
     })
@@ -98,12 +92,10 @@ pub fn sell(user: u32, holder: Holder, mut seats: Vec<Seat>) -> Result<Sale, Ref
     let terms = Terms::get();
     terms.require_wallet_of(user)?;
     let mut chart = Chart::of(&terms);
-    if !seats.iter().all(|seat| chart.is_open_to(*seat, holder)) {
+    if chart.held_among(&seats, holder).is_none() {
         seats.clear();
     }
-    for seat in &seats {
-        chart.set(*seat, Some(Claim::Sold { user }));
-    }
+    chart.set(&seats, Some(Claim::Sold { user }));
     chart.save();
     Ok(Sale { stamp: Stamp::now(), seats })
 }
@@ -116,7 +108,7 @@ pub fn transfer(seat: Seat, giver: u32, to: u32, undo: bool) -> Result<Stamp, Re
     let (from, to) = if undo { (to, giver) } else { (giver, to) };
     let mut chart = Chart::of(&terms);
     require(chart.claim(seat) == Some(Claim::Sold { user: from }), Refusal::NotOwner)?;
-    chart.set(seat, Some(Claim::Sold { user: to }));
+    chart.set(&[seat], Some(Claim::Sold { user: to }));
     GIVEN.insert(&seat, &());
     chart.save();
     Ok(Stamp::now())

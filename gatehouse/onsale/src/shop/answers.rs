@@ -82,7 +82,7 @@ pub fn claims(reading: &CellReading, mut show: impl FnMut(Range<Seat>, Taken)) -
     for (key, value) in &reading.entries {
         let number = key.get(PAGES.name().len() + 1..).context("a page's key is cut short")?;
         let first = u32::from_be_bytes(number.try_into()?) * PAGE_SEATS;
-        let page = Page::parse(value).context("a page of seats does not parse")?;
+        let page = Page::parse(&value[..]).context("a page of seats does not parse")?;
         for (seats, claim) in page.claims().filter(|(_, claim)| claim.stands_at(now_us)) {
             let taken = match claim {
                 Claim::Held { holder, until_us } => Taken::Held { key: holder_tag(holder), until: until_us },

@@ -104,7 +104,7 @@ impl Village {
 
     /// What a look would show.
     pub(crate) fn claim(&mut self, seat: Seat) -> Option<Claim> {
-        let page = Page::parse(&self.entry(stalls(), &PAGES, &0)?.0).unwrap();
+        let page = Page::parse(self.entry(stalls(), &PAGES, &0)?.0).unwrap();
         page.claim(seat).filter(|claim| claim.stands_at(self.time_us()))
     }
 }

@@ -61,7 +61,7 @@ fn fail_to_stamp(_answer: Answer<[u8; 32]>) -> Step<Stamp, Refusal> {
 }
 
 fn assign(seat: Seat, user: u32) {
-    let mut page = PAGES.get(&0).map(|bytes| Page::parse(&bytes.0).unwrap()).unwrap_or_default();
-    page.set(seat, Some(Claim::Sold { user }));
-    PAGES.insert(&0, &Raw(page.to_bytes()));
+    let mut page = PAGES.get(&0).map(|bytes| Page::parse(bytes.0).unwrap()).unwrap_or_default();
+    page.set(seat..seat + 1, Some(Claim::Sold { user }));
+    PAGES.insert(&0, &Raw(page.as_bytes().into()));
 }
