@@ -31,7 +31,7 @@ pub(crate) struct HostContext {
     /// For each write, where its key and the value that it replaced are in `journal_bytes`.
     journal: Vec<(Range<usize>, Option<Range<usize>>)>,
     journal_bytes: Vec<u8>,
-    /// The runner replaces it for each run of a handler.
+    /// The runner resets it for each run of a handler.
     pub(crate) ids: Ids,
     sends: Vec<Request>,
     /// For each of the last sends, whose types have yet to be named, its [`Outgoing::callee`].
@@ -120,7 +120,7 @@ impl HostContext {
 
     pub(crate) fn begin(&mut self, handle: CellHandle, limit: StorageLimit) {
         self.key.clear();
-        self.key.extend(keys::cell_store(self.ctx.id(handle)));
+        self.key.extend_from_slice(&keys::cell_store(self.ctx.id(handle)));
         let pays_for_disk = self.ctx.pays_for_disk(self.ctx.id(handle).tenant);
         self.running = Some(Running {
             handle,
@@ -179,16 +179,22 @@ impl HostContext {
         self.sends.iter().map(|request| self.ctx.send_fee(handle, request)).sum()
     }
 
+    /// Whether the handler has been told that there is no room.
+    pub(crate) fn has_lacked_room(&mut self) -> bool {
+        self.running().refused.is_some()
+    }
+
     /// The subnet for want of room towards which the handler has ended as busy, if that was its reason.
     fn gave_up_on(&mut self, ending: &Ending) -> Option<SubnetId> {
         self.running().refused.filter(|_| *ending == Ending::Failed(Failure::Busy))
     }
 
     /// Rule `quota.new-chain`. A cell is told only that there is no room. Whether that is for a subnet in trouble is for routing to say.
+    #[inline]
     pub(crate) fn explain(&mut self, ending: Ending) -> Ending {
+        let Some(subnet) = self.gave_up_on(&ending) else { return ending };
         let handle = self.running().handle;
-        self.gave_up_on(&ending)
-            .map_or(ending, |subnet| Ending::Failed(self.ctx.want_of_room(handle, subnet)))
+        Ending::Failed(self.ctx.want_of_room(handle, subnet))
     }
 
     /// Rule `quota.waiting`. The room that a client's call must wait for, if any, given how its handler has ended.
@@ -198,13 +204,17 @@ impl HostContext {
             _ => self.gave_up_on(ending),
         };
         let (handle, router) = (self.running().handle, self.ctx.router());
-        let mut sent = BTreeMap::<_, u32>::new();
-        self.sends.iter().for_each(|send| *sent.entry(router.destination(send.to.subnet)).or_default() += 1);
         let awaited = |subnet, counted, more| {
             let need = Need { subnet, calls: counted + more, origin: None };
             self.ctx.must_wait(handle, need, counted).then_some(need)
         };
-        if let Some(subnet) = last.map(|subnet| router.destination(subnet)) {
+        let last = last.map(|subnet| router.destination(subnet));
+        if self.sends.is_empty() {
+            return awaited(last?, 0, 1);
+        }
+        let mut sent = BTreeMap::<_, u32>::new();
+        self.sends.iter().for_each(|send| *sent.entry(router.destination(send.to.subnet)).or_default() += 1);
+        if let Some(subnet) = last {
             let need = awaited(subnet, sent.remove(&subnet).unwrap_or(0), 1);
             if need.is_some() || !self.ctx.has_room(handle, subnet) {
                 return need;
@@ -276,6 +286,9 @@ impl HostContext {
         if self.ctx.row(handle).life.stage == Stage::Migrating {
             let written = self.journal.iter().map(|(key, _)| &self.journal_bytes[key.clone()]);
             manager::mark_written(&mut self.ctx, handle, written);
+        }
+        if self.sends.is_empty() && self.timers.is_empty() {
+            return;
         }
         for request in self.sends.drain(..) {
             self.ctx.call(handle, request, ReturnStack::default());
@@ -351,7 +364,7 @@ impl HostContext {
     /// Whatever the ending: the lines before a trap are the ones most wanted.
     pub(crate) fn keep_logs(&mut self) {
         let handle = self.running().handle;
-        for line in self.lines.drain(..) {
+        while let Some(line) = self.lines.pop_front() {
             logs::append(&mut self.ctx, handle, line);
         }
     }
@@ -365,6 +378,7 @@ impl HostContext {
         self.point_past_the_fence(key);
     }
 
+    #[inline]
     fn point_past_the_fence(&mut self, key: &[u8]) {
         let prefix_len = self.running().prefix_len;
         self.key.truncate(prefix_len);
@@ -375,6 +389,7 @@ impl HostContext {
         }
     }
 
+    #[inline]
     fn hidden_map_of(&self, key: &[u8]) -> Option<&String> {
         let before = &self.hidden[..self.hidden.partition_point(|it| it.as_bytes() <= key)];
         before.last().filter(|it| key.starts_with(it.as_bytes()))

@@ -28,8 +28,13 @@ pub(crate) fn source(stack: &ReturnStack) -> Option<CallId> {
 }
 
 impl Ids {
-    pub(crate) fn new(call: Option<CallId>) -> Self {
-        Self { call, counts: BTreeMap::new() }
+    /// For the next run of a handler.
+    #[inline]
+    pub(crate) fn reset(&mut self, call: Option<CallId>) {
+        self.call = call;
+        if !self.counts.is_empty() {
+            self.counts.clear();
+        }
     }
 
     /// After a restore, another call may do what this one goes on to do.

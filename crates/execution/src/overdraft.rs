@@ -19,8 +19,10 @@ use crate::runner::{Runner, Task};
 use crate::sandbox::Ending;
 
 /// Which of a handler's sends need no room.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) enum Overdraft {
+    #[default]
+    None,
     /// So many towards each of these subnets.
     Sends(BTreeMap<SubnetId, u32>),
     /// Any number, towards these subnets and all that are not in trouble.
@@ -28,16 +30,11 @@ pub(crate) enum Overdraft {
     All,
 }
 
-impl Default for Overdraft {
-    fn default() -> Self {
-        Self::Sends(BTreeMap::new())
-    }
-}
-
 impl Overdraft {
     pub(crate) fn allows(&self, router: &Router, subnet: SubnetId) -> bool {
         let subnet = router.destination(subnet);
         match self {
+            Self::None => false,
             Self::Sends(left) => left.get(&subnet).is_some_and(|left| *left > 0),
             Self::Healthy(others) => !router.is_in_trouble(subnet) || others.contains(&subnet),
             Self::All => true,
@@ -53,6 +50,7 @@ impl Overdraft {
     /// For the run after one that lacked room towards that subnet. If runs are costly, at most two more follow.
     fn widened(self, subnet: SubnetId, is_costly: bool) -> Self {
         match self {
+            Self::None => Self::Sends(BTreeMap::new()).widened(subnet, is_costly),
             Self::Sends(sends) if is_costly => Self::Healthy(sends.into_keys().chain([subnet]).collect()),
             Self::Sends(mut sends) => {
                 sends

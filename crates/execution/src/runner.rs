@@ -35,7 +35,7 @@ use tess_routing::{
 };
 
 use crate::host_context::{HostContext, StorageLimit, pay_for_disk};
-use crate::ids::{self, Ids};
+use crate::ids;
 use crate::resident::ResidentModules;
 use crate::sandbox::{self, Ending, Entry, Invocation, Outgoing, Run, Sandbox, gas};
 use crate::trace::{self, Watches};
@@ -111,25 +111,26 @@ impl<'a> Runner<'a> {
                 Err(why) => return self.ctx().reject(call, why),
             }
         }
-        let Some(message) = self.ctx().wait_behind(message) else { return };
-        let Some(message) = self.ctx().hold(handle, message) else { return };
+        if self.ctx().wait_behind(&message) || self.ctx().hold(handle, &message) {
+            return;
+        }
         self.ctx().begin(handle, &message);
-        let Message { to, body, return_stack } = message;
+        let to = message.to;
         let gas_before = self.ctx().gas_used();
         self.ctx().charge(to.tenant, LOOKUP_GAS);
         // The cell's own row had to be read.
         if self.ctx().pays_for_disk(to.tenant) {
             pay_for_disk(self.ctx(), to.tenant, |it| it.fetch_cell(to));
         }
-        let refusal = manager::refuse_if_deleted(self.ctx(), handle, &body)
-            .or_else(|| suspension::refusal(self.ctx(), handle, &body));
+        let refusal = manager::refuse_if_deleted(self.ctx(), handle, &message.body)
+            .or_else(|| suspension::refusal(self.ctx(), handle, &message.body));
         let is_refused = refusal.is_some();
         if let Some(failure) = refusal {
-            self.ctx().answer(handle, return_stack, Answer::Failed(failure));
+            self.ctx().answer(handle, message.return_stack, Answer::Failed(failure));
         } else if to.is_manager() {
-            self.manage(handle, body, return_stack);
+            self.manage(handle, message.body, message.return_stack);
         } else {
-            self.handle(handle, Message { to, body, return_stack });
+            self.handle(handle, &mut message);
         }
         let gas = self.ctx().gas_used() - gas_before;
         self.ctx().note_cost(handle, gas);
@@ -174,7 +175,7 @@ impl<'a> Runner<'a> {
         if must_wait { Err(Rejection::Overloaded) } else { host.ctx.pass_trial(handle, call, freed_bytes) }
     }
 
-    fn handle(&mut self, handle: CellHandle, mut message: Message) {
+    fn handle(&mut self, handle: CellHandle, message: &mut Message) {
         let (body, return_stack) = (&message.body, &mut message.return_stack);
         let (entry, args, caller) = match body {
             Body::Client(call) => (Entry::Call(call.method()), call.args(), Caller::Client(call.sender())),
@@ -212,14 +213,18 @@ impl<'a> Runner<'a> {
         if self.ctx().is_group() && !self.can_end_in_group(body, &ending) {
             let host = self.host();
             host.undo();
-            return host.ctx.leave_begun_to_block(handle, &message);
+            return host.ctx.leave_begun_to_block(handle, message);
         }
         if let Some(shortage) = self.shortage(body, &ending) {
-            return self.defer(handle, &message, &entry.to_string(), shortage);
+            return self.defer(handle, message, &entry.to_string(), shortage);
         }
-        let ending = self
-            .overdraw_if_short(handle, &message, task, ending)
-            .and_then(|ending| self.clean_up(handle, &message, task, ending, &mut gas_before));
+        // Nearly every handler has found room, and has not failed.
+        let ending = if self.host().has_lacked_room() || matches!(ending, Ending::Failed(_)) {
+            self.overdraw_if_short(handle, message, task, ending)
+                .and_then(|ending| self.clean_up(handle, message, task, ending, &mut gas_before))
+        } else {
+            Ok(ending)
+        };
         let ending = match ending {
             Ok(ending) => ending,
             Err(need) => {
@@ -252,7 +257,7 @@ impl<'a> Runner<'a> {
             return self.wait_for_room(handle, message, need);
         }
 
-        let mut return_stack = message.return_stack;
+        let mut return_stack = std::mem::take(&mut message.return_stack);
         let starts_a_chain = matches!(body, Body::Client(_) | Body::Timer { .. });
         let ending = match host.explain(ending) {
             // Rules `quota.new-chain` and `quota.later-step`.
@@ -372,11 +377,11 @@ impl<'a> Runner<'a> {
     }
 
     /// For a message whose runs have been undone. An answer takes its place among the calls in flight again.
-    pub(crate) fn wait_for_room(&mut self, handle: CellHandle, message: Message, need: Need) {
+    pub(crate) fn wait_for_room(&mut self, handle: CellHandle, message: &Message, need: Need) {
         let ctx = self.ctx();
         ctx.take_back(handle);
         if ctx.may_defer_again(message.to) {
-            ctx.defer(handle, &message, need.into());
+            ctx.defer(handle, message, need.into());
             return;
         }
         if let Body::Answer { from, .. } = message.body {
@@ -446,7 +451,7 @@ impl<'a> Runner<'a> {
     /// The same in a world that has begun already. Also returns the handler's gas.
     pub(crate) fn run_handler(&mut self, handle: CellHandle, task: Task) -> (Ending, u64) {
         let Task { module, entry, args, claim, caller, ids_from, .. } = task;
-        self.host().ids = Ids::new(ids_from);
+        self.host().ids.reset(ids_from);
         let (cell, mut types_gas) = (self.ctx().id(handle), 0);
         if let Err(failure) = self.load(cell.tenant, module) {
             return (Ending::Failed(failure), 0);
@@ -547,14 +552,16 @@ impl<'a> Runner<'a> {
     }
 
     /// Rules `gas.compile` and `gas.instance`. The tenant pays for this apart from the message's own gas, so no ending depends on it.
+    #[inline]
     pub(crate) fn load(&mut self, tenant: TenantId, module: Hash) -> Result<(), Failure> {
+        if self.sandbox.is_ready(module) {
+            return Ok(());
+        }
         let host = self.host.as_mut().expect("no handler is running");
         if let Some(resident) = &mut self.resident {
             return resident.prepare(&mut host.ctx, self.sandbox, tenant, module);
         }
-        if !self.sandbox.is_ready(module) {
-            host.ctx.charge(tenant, self.sandbox.instantiate(module));
-        }
+        host.ctx.charge(tenant, self.sandbox.instantiate(module));
         Ok(())
     }
 }

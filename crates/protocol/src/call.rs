@@ -127,6 +127,12 @@ impl SignedCall {
         Self { pass: Some(Arc::new(pass)), ..self }
     }
 
+    /// A copy for whoever has checked the pass, and would only pay for sharing it.
+    #[inline]
+    pub fn without_pass(&self) -> Self {
+        Self { id: self.id, bytes: self.bytes.clone(), pass: None }
+    }
+
     /// In a valid batch, its issuer has signed it for [`Self::pass_subject`].
     pub fn pass(&self) -> Option<&IssuedPass> {
         self.pass.as_deref()
@@ -191,7 +197,13 @@ impl SignedCall {
 
     #[inline]
     pub fn method(&self) -> &str {
-        str::from_utf8(&self.bytes[self.method_span()]).expect("checked by parse")
+        str::from_utf8(self.method_bytes()).expect("checked by parse")
+    }
+
+    /// The same, without the cost of checking it again.
+    #[inline]
+    pub fn method_bytes(&self) -> &[u8] {
+        &self.bytes[self.method_span()]
     }
 
     #[inline]
@@ -210,6 +222,7 @@ impl SignedCall {
         method_span(&self.bytes).expect("checked by parse")
     }
 
+    #[inline]
     fn array<const N: usize>(&self, start: usize) -> [u8; N] {
         *self.bytes[start..].first_chunk().expect("checked by parse")
     }

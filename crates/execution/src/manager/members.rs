@@ -124,7 +124,7 @@ impl Runner<'_> {
                     let (message, mut awaited) = (message(return_stack), None);
                     let answer = self.carry_out(&message, &family, request, found, &mut awaited);
                     if let Some(need) = awaited {
-                        return self.wait_for_room(handle, message, need);
+                        return self.wait_for_room(handle, &message, need);
                     }
                     return_stack = message.return_stack;
                     answer
@@ -134,7 +134,7 @@ impl Runner<'_> {
                         logs::warn(self.ctx(), asker, RESTORE_SUSPECTED.into());
                     }
                     self.ctx().take_back(handle);
-                    return self.ctx().wait(message(return_stack), None);
+                    return self.ctx().wait(&message(return_stack), None);
                 }
                 Ok((Route::To(_), ..)) if return_stack.is_full() => Err(Failure::OverQuota(format!(
                     "at most {RETURN_STACK_STEPS_MAX} cells may wait for the answer to one call"

@@ -82,7 +82,7 @@ impl Runner<'_> {
             _ if is_gated => {
                 let message = Message { to: self.ctx().id(handle), body, return_stack };
                 self.ctx().take_back(handle);
-                return self.ctx().wait(message, None);
+                return self.ctx().wait(&message, None);
             }
             Body::Client(call) => self.obey(handle, call, &mut return_stack),
             // A state from before version 14 may have the timer that gave migrations their turns.

@@ -12,6 +12,28 @@ pub(super) const NEAR_OFFSET_MAX: u64 = 248;
 /// A store marks one chunk, and may run this far into the next.
 const OVERHANG_BYTES: usize = NEAR_OFFSET_MAX as usize + 7;
 
+/// A clean memory, which is zeros but for `data`. Most modules have their stack before that, and their heap after it.
+pub(super) struct Image {
+    start: usize,
+    data: Vec<u8>,
+}
+
+impl Image {
+    pub(super) fn of(memory: &[u8]) -> Self {
+        let start = memory.iter().position(|byte| *byte != 0).unwrap_or(0);
+        Self { start, data: memory[start..].to_vec() }
+    }
+
+    fn copy_to(&self, memory: &mut [u8], Range { start, end }: Range<usize>) {
+        let [from, to] = [self.start, self.start + self.data.len()].map(|at| at.clamp(start, end));
+        memory[start..from].fill(0);
+        if from < to {
+            memory[from..to].copy_from_slice(&self.data[from - self.start..to - self.start]);
+        }
+        memory[to..end].fill(0);
+    }
+}
+
 /// The chunks of one memory that have been written to.
 #[derive(Clone, Copy)]
 pub(super) struct Dirty {
@@ -29,8 +51,8 @@ impl Dirty {
         self.bits |= (u64::MAX >> 63usize.saturating_sub(last - first)).rotate_left(first as u32);
     }
 
-    /// Resets the marked chunks, and returns how many bytes that was. Clean memory is `image` and then zeros.
-    pub(super) fn restore(&mut self, memory: &mut [u8], image: &[u8]) -> usize {
+    /// Resets the marked chunks, and returns how many bytes that was.
+    pub(super) fn restore(&mut self, memory: &mut [u8], image: &Image) -> usize {
         let mut restored = 0;
         while self.bits != 0 {
             let first = self.bits.trailing_zeros();
@@ -38,10 +60,7 @@ impl Dirty {
             self.bits &= u64::MAX.unbounded_shl(after);
             let end = (((after as usize) << self.chunk_bytes_log2) + OVERHANG_BYTES).min(memory.len());
             let start = ((first as usize) << self.chunk_bytes_log2).min(end);
-            let stored = image.get(start..end.min(image.len())).unwrap_or_default();
-            let (data, zeros) = memory[start..end].split_at_mut(stored.len());
-            data.copy_from_slice(stored);
-            zeros.fill(0);
+            image.copy_to(memory, start..end);
             restored += end - start;
         }
         restored

@@ -7,7 +7,7 @@ use wasmtime::{Global, Linker, Memory, Store, Trap, TypedFunc};
 
 use super::compile::{Compiled, engine};
 use super::counters::Counter;
-use super::dirty::Dirty;
+use super::dirty::{Dirty, Image};
 use super::host::{self, Host, Limiter, State};
 use super::instrument::{ENTER, MEMORY};
 use super::message::{Ending, Invocation, Run, trapped};
@@ -22,8 +22,9 @@ pub(super) struct Instance<H: Host> {
     /// In the order of [`Counter::ALL`].
     counters: [Global; 3],
     enter: TypedFunc<(u32, i64), (u64, i64, u64)>,
-    /// The start of a clean memory. The rest is zeros.
-    image: Vec<u8>,
+    image: Image,
+    /// Memory cannot shrink, so an instance whose memory has grown cannot be used again.
+    pub(super) has_grown: bool,
 }
 
 impl Outline {
@@ -54,13 +55,8 @@ impl<H: Host> Instance<H> {
             instance.get_global(&mut store, counter.name()).expect("exported by `instrument`")
         });
         store.data_mut().exports = Some((memory, counters[Counter::Gas as usize]));
-        let image = memory.data(&store)[..module.outline.data_end].to_vec();
-        Ok(Self { module, store, memory, counters, enter, image })
-    }
-
-    /// Memory cannot shrink, so an instance whose memory has grown cannot be used again.
-    pub(super) fn has_grown(&self) -> bool {
-        self.memory.data_size(&self.store) != self.module.outline.memory_bytes
+        let image = Image::of(&memory.data(&store)[..module.outline.data_end]);
+        Ok(Self { module, store, memory, counters, enter, image, has_grown: false })
     }
 
     pub(super) fn run(&mut self, invocation: &Invocation, host: H) -> (H, Run) {
@@ -75,6 +71,7 @@ impl<H: Host> Instance<H> {
 
         let (memory, state) = self.memory.data_and_store_mut(&mut self.store);
         gas += std::mem::take(&mut state.host_gas);
+        self.has_grown = memory.len() != self.module.outline.memory_bytes;
         gas += match (memory.len() - self.module.outline.memory_bytes) / PAGE_BYTES {
             0 => state.dirty.restore(memory, &self.image) as u64 / gas::BULK_BYTES_PER_GAS,
             new_pages => gas::PAGE * new_pages as u64,

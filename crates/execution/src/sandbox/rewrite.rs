@@ -138,6 +138,14 @@ impl Scratch {
     }
 }
 
+/// Where else a value on the operand stack can be had.
+#[derive(Clone, Copy, PartialEq)]
+enum Operand {
+    Unknown,
+    Local(u32),
+    Constant(u32),
+}
+
 /// One function, part of the way through being rewritten.
 struct Rewrite {
     code: Vec<u8>,
@@ -148,8 +156,8 @@ struct Rewrite {
     scratch: Vec<Scratch>,
     /// How many of the function's own blocks are open.
     depth: u32,
-    /// For each value on the operand stack, a local that is known to hold the same value.
-    operands: Vec<Option<u32>>,
+    /// What is known of each value on the operand stack.
+    operands: Vec<Operand>,
     /// Locals that hold an address whose chunk has been marked on every path to this point.
     marked: Vec<u32>,
 }
@@ -194,16 +202,18 @@ impl Rewrite {
         match *operator {
             LocalSet { local_index } | LocalTee { local_index } => {
                 self.marked.retain(|local| *local != local_index);
-                self.operands.iter_mut().for_each(|operand| _ = operand.take_if(|it| *it == local_index));
+                let copies = self.operands.iter_mut().filter(|it| **it == Operand::Local(local_index));
+                copies.for_each(|operand| *operand = Operand::Unknown);
             }
             Loop { .. } | Else | End => self.marked.clear(),
             _ => {}
         }
-        self.operands.resize(height.into(), None);
+        self.operands.resize(height.into(), Operand::Unknown);
         if let Some(top) = self.operands.last_mut() {
             *top = match *operator {
-                LocalGet { local_index } | LocalTee { local_index } => Some(local_index),
-                _ => None,
+                LocalGet { local_index } | LocalTee { local_index } => Operand::Local(local_index),
+                I32Const { value } => Operand::Constant(value as u32),
+                _ => Operand::Unknown,
             };
         }
     }
@@ -229,28 +239,34 @@ impl Rewrite {
     fn mark_store(&mut self, place: &MemArg, kind: ValType) {
         let is_near = place.offset <= NEAR_OFFSET_MAX;
         // In unreachable code the operand in the address's place may belong to an outer block, and have any type.
-        let operand = self.operands.iter().nth_back(1).copied().flatten();
-        let address = match operand.filter(|local| self.is_address[*local as usize]) {
-            Some(local) if is_near && self.marked.contains(&local) => return,
-            Some(local) => {
+        let operand = self.operands.iter().nth_back(1).copied().unwrap_or(Operand::Unknown);
+        // If the sum of address and offset wraps round, the store traps.
+        let (offset, chunk_bytes_log2) =
+            (if is_near { 0 } else { place.offset as u32 }, self.layout.chunk_bytes_log2);
+        let address = match operand {
+            Operand::Constant(address) => {
+                let bit = 1i64.rotate_left(address.wrapping_add(offset) >> chunk_bytes_log2);
+                return self.update(Counter::Dirty, |code| _ = code.i64_const(bit).i64_or());
+            }
+            Operand::Local(local) if is_near && self.marked.contains(&local) => return,
+            Operand::Local(local) if self.is_address[local as usize] => {
                 self.marked.extend((is_near && self.marked.len() < MARKED_MAX).then_some(local));
                 local
             }
-            None => {
+            _ => {
                 let (address, value) = (self.local(Scratch::Address), self.local(Scratch::Value(kind)));
                 self.emit().local_set(value).local_tee(address).local_get(value);
                 address
             }
         };
-        let chunk_bytes_log2 = self.layout.chunk_bytes_log2 as i32;
-        self.update(Counter::Dirty, |code| {
-            code.i64_const(1).local_get(address);
-            if !is_near {
-                // If the sum wraps round, the store traps.
-                code.i32_const(place.offset as i32).i32_add();
-            }
-            code.i32_const(chunk_bytes_log2).i32_shr_u().i64_extend_i32_u().i64_shl().i64_or();
-        });
+        let (dirty, mut code) = (self.layout.global(Counter::Dirty), self.emit());
+        code.i64_const(1).local_get(address);
+        if offset > 0 {
+            code.i32_const(offset as i32).i32_add();
+        }
+        // The counter is read last. Otherwise it often takes the register that a shift needs, and all operands are spilled.
+        code.i32_const(chunk_bytes_log2 as i32).i32_shr_u().i64_extend_i32_u().i64_shl();
+        code.global_get(dirty).i64_or().global_set(dirty);
     }
 
     /// `dirty |= ((2 << (last - first)) - 1).rotate_left(first)`, for the chunks of a bulk operation's first

@@ -114,7 +114,12 @@ impl Outline {
     }
 
     pub(super) fn handler_named(&self, kind: &str, name: &str) -> Option<usize> {
-        self.handlers.binary_search_by_key(&(name.len(), kind.len(), name, kind), Handler::key).ok()
+        let tag = tag_of(kind, name);
+        let first = self.handlers.partition_point(|it| it.tag < tag);
+        if self.handlers.get(first).is_some_and(|it| it.name == name && it.kind == kind) {
+            return Some(first);
+        }
+        self.handlers.binary_search_by_key(&(tag, name, kind), Handler::key).ok()
     }
 }
 
@@ -123,13 +128,20 @@ pub(super) struct Handler {
     pub(super) kind: String,
     pub(super) name: String,
     pub(super) function: u32,
+    tag: u32,
 }
 
 impl Handler {
-    /// The lengths come first, because they mostly decide.
-    fn key(&self) -> (usize, usize, &str, &str) {
-        (self.name.len(), self.kind.len(), &self.name, &self.kind)
+    fn key(&self) -> (u32, &str, &str) {
+        (self.tag, &self.name, &self.kind)
     }
+}
+
+/// A number that tells most handlers apart.
+#[inline]
+fn tag_of(kind: &str, name: &str) -> u32 {
+    let [first, last] = [name.bytes().next(), name.bytes().last()].map(Option::unwrap_or_default);
+    u32::from_le_bytes([kind.len() as u8, name.len() as u8, first, last])
 }
 
 pub(super) fn validate(wasm: &[u8]) -> Result<Valid<'_>, InvalidModule> {
@@ -328,7 +340,8 @@ impl Survey<'_> {
         };
         at_most(NAME_BYTES_MAX, "bytes in a handler's name", name.len())?;
         require(is_handler, &format!("`{}` must be a function from nothing to i64", export.name))?;
-        self.outline.handlers.push(Handler { kind: kind.into(), name: name.into(), function: export.index });
+        let (function, tag) = (export.index, tag_of(kind, name));
+        self.outline.handlers.push(Handler { kind: kind.into(), name: name.into(), function, tag });
         Ok(())
     }
 

@@ -135,7 +135,7 @@ impl BlockContext {
         client: PublicKey,
         nonce: Nonce,
     ) -> Option<SignedCall> {
-        let calls = self.router.early.get_mut(&cell.tenant)?;
+        let calls = self.router.early.get_mut(&cell.tenant).filter(|it| !it.tickets.is_empty())?;
         let ticket = *calls.tickets.get(&Turn { cell, client, nonce })?;
         calls.remove(ticket);
         let key = numbered(layout::early_calls(cell.tenant), ticket);

@@ -100,7 +100,7 @@ impl<'a> FairPass<'a> {
             self.authors.push(AuthorsCalls::new(author, 0));
             self.authors.len() - 1
         });
-        let (row, gas) = (ctx.row(handle), ctx.call_gas(handle, call.signed.method()));
+        let (row, gas) = (ctx.row(handle), ctx.call_gas(handle, call.signed.method_bytes()));
         let last = self.authors[index].last.filter(|(last, _)| *last == handle);
         let rank = last.map_or_else(|| row.inbox.own_len() * row.gas.own(), |(_, rank)| rank) + gas;
         self.authors[index].last = Some((handle, rank));

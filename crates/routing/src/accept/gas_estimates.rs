@@ -34,9 +34,9 @@ impl GasEstimate {
 pub(crate) struct MethodTag(u32);
 
 impl MethodTag {
-    pub(crate) fn of(method: &str) -> Self {
+    pub(crate) fn of(method: &[u8]) -> Self {
         Self(
-            method.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)),
+            method.iter().fold(0x811c_9dc5, |hash, &byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)),
         )
     }
 }
@@ -118,7 +118,7 @@ impl CellEstimates {
 impl BlockContext {
     /// What a client's call of that method is expected to take. A cell that has not run the method goes by the tenant's other
     /// cells, if they have found it cheaper than its own average. So costly calls that load a cell do not throttle it afterwards.
-    pub(crate) fn call_gas(&self, handle: CellHandle, method: &str) -> u64 {
+    pub(crate) fn call_gas(&self, handle: CellHandle, method: &[u8]) -> u64 {
         let (row, method) = (self.row(handle), MethodTag::of(method));
         row.gas.methods.get(method).unwrap_or_else(|| {
             row.gas

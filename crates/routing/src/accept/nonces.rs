@@ -100,7 +100,7 @@ impl BlockContext {
         if stored.is_none() {
             self.store_first_nonce(call, author)?;
         }
-        let (mut turn, mut next, mut position) = (Some(call.clone()), next, Some(position));
+        let (mut turn, mut next, mut position) = (Some(call.without_pass()), next, Some(position));
         while let Some(call) = turn {
             let return_stack = self.accept(handle, &call, position.take());
             self.queue(handle, call, return_stack);
@@ -131,6 +131,7 @@ impl BlockContext {
     }
 
     /// With an empty return stack, the call is on trial.
+    #[inline]
     pub(super) fn queue(&mut self, handle: CellHandle, call: SignedCall, return_stack: ReturnStack) {
         let to = self.id(handle);
         self.enqueue(handle, Message { to, body: Body::Client(call), return_stack });

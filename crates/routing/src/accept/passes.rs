@@ -69,7 +69,7 @@ impl BlockContext {
     /// Rule `calls.guests`. Whether the call is from neither the owner nor the holder of a current pass from the tenant's issuer.
     /// A manager has no guests, since only the tenant's own keys reach it.
     pub(crate) fn is_guest(&self, account: &Account, call: &SignedCall) -> bool {
-        let is_holder = account.pass_policy.zip(call.pass()).is_some_and(|(policy, issued)| {
+        let is_holder = account.pass_policy.as_ref().zip(call.pass()).is_some_and(|(policy, issued)| {
             issued.issuer == policy.issuer && issued.pass.is_valid_at(self.time())
         });
         !is_holder && call.sender() != account.terms.owner && !call.cell().is_manager()

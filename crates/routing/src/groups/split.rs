@@ -12,6 +12,7 @@ use crate::context::BufferPool;
 use crate::queues::Queues;
 use crate::queues::waiting::Waiting;
 use crate::quotas::Meter;
+use crate::quotas::accounts::Accounts;
 use crate::quotas::warm::WarmNodes;
 use crate::router::SubnetCounters;
 use crate::streams::Streams;
@@ -209,7 +210,7 @@ impl Router {
     fn join(&mut self, tenant: TenantId, of_group: Self) -> (Usage, WarmNodes) {
         let Self {
             counters,
-            mut accounts,
+            accounts,
             mut warm,
             backlogs,
             held,
@@ -259,7 +260,7 @@ impl Router {
         self.counters.tickets = self.counters.tickets.max(tickets);
         self.backlogs.join(backlogs);
         self.held.join(held);
-        accounts.remove(&tenant).map(|it| it.usage).zip(warm.remove(&tenant)).expect("`lend` made it")
+        accounts.into_account(tenant).map(|it| it.usage).zip(warm.remove(&tenant)).expect("`lend` made it")
     }
 
     /// A router for each group, which knows only the tenant and the group's own cells.
@@ -268,16 +269,18 @@ impl Router {
         let SubnetCounters { time, running, tickets, .. } = self.counters;
         let parts = self.backlogs.lend(plan).into_iter().zip(tickets..);
         Vec::from_iter(parts.map(|(backlogs, tickets)| {
-            let mut account = self.accounts[&tenant].clone();
+            let mut account = self.account(tenant).expect("only a tenant with cells has groups").clone();
             // That shares out the tenant's part of each stream (rule `gas.streams`).
             account.terms.quotas.assured_gas /= grant.groups;
             // Groups differ from block to block, so none can go on where the last one stopped.
             account.usage.last_served = backlogs.drawn_at(account.usage.active_at).unwrap_or(0);
+            let mut accounts = Accounts::default();
+            accounts.add(tenant, account);
             Self {
                 here: self.here,
                 subnets: self.subnets,
                 counters: SubnetCounters { time, running, tickets, ..SubnetCounters::default() },
-                accounts: [(tenant, account)].into(),
+                accounts,
                 warm: [(tenant, warm.lend())].into(),
                 backlogs,
                 ..Self::default()

@@ -37,10 +37,12 @@ impl Arrivals {
         self.0.clear();
     }
 
+    #[inline]
     pub(crate) fn first(&self, list: &List) -> Option<(u64, &Message)> {
         (list.len > 0).then(|| &self.0[list.first]).map(|it| (it.number, &it.message))
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, list: &mut List, number: u64, message: Message) {
         let new = self.0.insert(Arrival { number, message, next: 0 });
         match list.len {
@@ -50,6 +52,7 @@ impl Arrivals {
         (list.len, list.last) = (list.len + 1, new);
     }
 
+    #[inline]
     pub(crate) fn pop(&mut self, list: &mut List) -> Option<(u64, Message)> {
         list.len = list.len.checked_sub(1)?;
         let Arrival { number, message, next } = self.0.remove(list.first);

@@ -102,28 +102,29 @@ impl BlockContext {
     }
 
     /// Defers or holds a message that has just been taken, if it must follow one that is deferred, or is a suspended tenant's timer.
-    /// Otherwise gives it back.
-    pub(crate) fn defer_behind(&mut self, handle: CellHandle, message: Message) -> Option<Message> {
-        if !self.is_behind(handle, &message) {
-            return Some(message);
+    /// Returns whether it has.
+    #[inline]
+    pub(crate) fn defer_behind(&mut self, handle: CellHandle, message: &Message) -> bool {
+        if !self.is_behind(handle, message) {
+            return false;
         }
         let may_defer = match message.body {
             Body::Timer { .. } => true,
             Body::Answer { .. } => {
                 message.return_stack.is_empty()
                     && !self.holds(message.to, Kind::Step)
-                    && self.account_of(handle).can_store(storage_bytes(&message))
+                    && self.account_of(handle).can_store(storage_bytes(message))
             }
             Body::Call { .. } | Body::Client(_) => false,
         };
         if may_defer {
-            self.free_quota_of(handle, &message);
+            self.free_quota_of(handle, message);
             let ticket = self.ticket();
-            self.push_deferred(ticket, &message);
+            self.push_deferred(ticket, message);
         } else {
-            self.hold_step(&message);
+            self.hold_step(message);
         }
-        None
+        true
     }
 
     /// Rule `messages.order`.

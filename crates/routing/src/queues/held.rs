@@ -64,6 +64,10 @@ impl Kind {
 pub(crate) struct Held(BTreeSet<(TenantId, Kind)>);
 
 impl Held {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// A group only adds to this, since it is lent no cell that has held messages.
     pub(crate) fn join(&mut self, of_group: Self) {
         self.0.extend(of_group.0);
@@ -101,14 +105,14 @@ impl Router {
 }
 
 impl BlockContext {
-    /// Holds a message that has just been taken, if it must wait. Otherwise gives it back.
-    pub fn hold(&mut self, handle: CellHandle, message: Message) -> Option<Message> {
-        if !is_step(&message) || Kind::Step.may_run(self.account(message.to.tenant)) || self.may_drain(handle)
+    /// Holds a message that has just been taken, if it must wait. Returns whether it has.
+    pub fn hold(&mut self, handle: CellHandle, message: &Message) -> bool {
+        if !is_step(message) || Kind::Step.may_run(self.account(message.to.tenant)) || self.may_drain(handle)
         {
             return self.defer_behind(handle, message);
         }
-        self.hold_step(&message);
-        None
+        self.hold_step(message);
+        true
     }
 
     /// Holds the message that was last taken.

@@ -153,6 +153,7 @@ impl Inbox {
     }
 
     /// The message that will most likely run first, if it is in memory.
+    #[inline]
     pub(crate) fn first_arrival<'a>(&self, pool: &'a Arrivals) -> Option<&'a Message> {
         pool.first(&self.own.arrivals).map(|(_, message)| message)
     }
@@ -176,6 +177,7 @@ impl Inbox {
     }
 
     /// Rule `messages.order`. A cell that has a message among the forwarded ones sends its next there too, whoever began the chain.
+    #[inline]
     fn queue_for(&self, state: &mut State, message: &Message) -> QueueId {
         let (Some(from), to) = (sending_cell(message), message.to) else { return QueueId::Own };
         let mut follows =

@@ -47,15 +47,18 @@ pub(crate) struct Queues {
     /// The callbacks that it has yet to retry, by their lines and numbers.
     pub(crate) retried_callbacks: BTreeMap<CellId, (Line, u64)>,
     pub(crate) running: Running,
-    /// Kept only for its memory.
+    /// These two are kept only for their memory.
     prefetched: Vec<CellHandle>,
+    pub(crate) incoming: Vec<Message>,
 }
 
 impl Queues {
     /// Keeps only the memory of the large buffers, for the next block.
-    pub(crate) fn emptied(Self { mut arrivals, mut woken, undelivered, prefetched, .. }: Self) -> Self {
+    pub(crate) fn emptied(
+        Self { mut arrivals, mut woken, undelivered, prefetched, incoming, .. }: Self,
+    ) -> Self {
         arrivals.clear();
         woken.clear();
-        Self { arrivals, woken, undelivered, prefetched, ..Self::default() }
+        Self { arrivals, woken, undelivered, prefetched, incoming, ..Self::default() }
     }
 }

@@ -45,12 +45,16 @@ impl BlockContext {
 
     /// Takes the cell's next message, which must now be given to [`BlockContext::hold`] or to [`BlockContext::begin`].
     pub fn take(&mut self, handle: CellHandle) -> Option<Message> {
-        if let Some(message) = self.take_released(handle) {
+        if !self.router.held.is_empty()
+            && let Some(message) = self.take_released(handle)
+        {
             self.queues.running.queue = None;
             return Some(message);
         }
         let next = self.next_queue(handle);
-        if let Some(message) = self.take_ready(handle, next) {
+        if !self.router.waiting.is_empty()
+            && let Some(message) = self.take_ready(handle, next)
+        {
             return Some(message);
         }
         let queue = next?;
@@ -67,11 +71,13 @@ impl BlockContext {
         Some(message)
     }
 
+    #[inline]
     pub(super) fn next_queue(&mut self, handle: CellHandle) -> Option<QueueId> {
         let cell = &self.cells[handle];
         cell.row.inbox.next_queue(&mut self.state, &self.queues.arrivals, cell.id)
     }
 
+    #[inline]
     pub(super) fn begin_turn(&mut self, handle: CellHandle, queue: QueueId, source: Source) {
         self.row_mut(handle).inbox.begin_turn(queue);
         (self.queues.running.source, self.queues.running.queue) = (source, Some(queue));
@@ -138,7 +144,7 @@ impl BlockContext {
         self.queues.running.is_for_another = origin.is_some();
         self.queues.running.is_cells_call = matches!(message.body, Body::Call { .. });
         self.queues.running.method = match &message.body {
-            Body::Client(call) if !message.to.is_manager() => Some(MethodTag::of(call.method())),
+            Body::Client(call) if !message.to.is_manager() => Some(MethodTag::of(call.method_bytes())),
             _ => None,
         };
         self.free_quota_of(handle, message);
@@ -185,7 +191,8 @@ impl BlockContext {
     /// Returns whether the cell needs another turn. If not, it sleeps until a message wakes it.
     pub fn end_turn(&mut self, handle: CellHandle) -> bool {
         self.queues.due.remove(&self.id(handle));
-        let has_released = self.released_kind(handle).is_some() || self.has_ready(handle);
+        let has_released =
+            (!self.router.held.is_empty() && self.released_kind(handle).is_some()) || self.has_ready(handle);
         let cell = &mut self.cells[handle];
         cell.is_awake = !cell.row.inbox.is_empty() || has_released;
         if cell.is_awake {

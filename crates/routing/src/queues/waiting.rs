@@ -126,15 +126,16 @@ impl BlockContext {
         self.queues.running.source.ticket().unwrap_or_else(|| self.ticket())
     }
 
-    /// Keeps a message that has just been taken, if an earlier one of its sender's waits. Otherwise gives it back.
-    pub fn wait_behind(&mut self, message: Message) -> Option<Message> {
+    /// Keeps a message that has just been taken, if an earlier one of its sender's waits. Returns whether it has.
+    #[inline]
+    pub fn wait_behind(&mut self, message: &Message) -> bool {
         let (waiting, source) = (&self.router.waiting, self.queues.running.source);
         let is_behind = |sender| waiting.is_behind(message.to, sender, source.ticket().unwrap_or(u64::MAX));
-        if waiting.cells.is_empty() || !sender(&message).is_some_and(is_behind) {
-            return Some(message);
+        if waiting.cells.is_empty() || !sender(message).is_some_and(is_behind) {
+            return false;
         }
         self.wait(message, None);
-        None
+        true
     }
 
     /// Rule `quota.paced`. What another tenant's call that is running must wait for, if it may not be forwarded to that subnet now.
@@ -212,15 +213,15 @@ impl BlockContext {
     }
 
     /// Keeps the message that was last taken until there is that room. It must not have been counted in its cell's `seq`.
-    pub fn wait(&mut self, message: Message, need: Option<Need>) {
-        let sender = sender(&message).expect("the message can wait");
+    pub fn wait(&mut self, message: &Message, need: Option<Need>) {
+        let sender = sender(message).expect("the message can wait");
         let (number, before) = (self.ticket_of_taken(), self.queues.running.source.place().map(|(_, it)| it));
         let need = need.map(|need| Need { subnet: self.router.destination(need.subnet), ..need });
         let changes_lines = need.zip(before).is_some_and(|(need, it)| it.waits_for_another_than(need.subnet));
         let paced = need.filter(|need| need.origin.is_some()).map_or(Rank::default(), |need| {
             (self.is_late(message.to.tenant, &message.return_stack, need.subnet), self.ticket())
         });
-        let role = Role::of(&message);
+        let role = Role::of(message);
         let retried = self.cells.find(message.to).filter(|_| role != Role::Call);
         let place = Place {
             paced,
@@ -234,7 +235,7 @@ impl BlockContext {
             is_overtaken: !changes_lines && before.is_some_and(|it| it.is_overtaken),
         };
         let bytes = self.state.write(&numbered(layout::waiting_places(), number), &place)
-            + self.state.write(&numbered(layout::waiting_calls(), number), &message);
+            + self.state.write(&numbered(layout::waiting_calls(), number), message);
         self.charge_row(message.to.tenant, bytes);
         self.router.waiting.insert(number, place);
     }
@@ -282,13 +283,10 @@ impl BlockContext {
     }
 
     pub(crate) fn has_ready(&self, handle: CellHandle) -> bool {
-        self.first_ready(handle, None).is_some()
+        !self.router.waiting.cells.is_empty() && self.first_ready(handle, None).is_some()
     }
 
     pub(crate) fn take_ready(&mut self, handle: CellHandle, next: Option<QueueId>) -> Option<Message> {
-        if self.router.waiting.cells.is_empty() {
-            return None;
-        }
         let (number, place) = self.first_ready(handle, next)?;
         self.queues.running.permit = self.readiness(handle, number, place).unwrap_or_default();
         if let Some(room) = place.line().filter(|_| self.queues.running.permit == Permit::FreeTurn) {

@@ -198,6 +198,7 @@ impl Account {
     }
 
     /// Rule `gas.operator`. The price of the disk can take a message far past the grace, and then the next renewal waits in proportion.
+    #[inline]
     pub fn use_grace(&mut self, gas: u64, now: Time) {
         let overdrawn = gas.saturating_sub(self.usage.grace_gas);
         self.usage.grace_gas = self.usage.grace_gas.saturating_sub(gas);
@@ -239,6 +240,7 @@ impl Account {
     /// Over a time `t`, gas fades to `memory / (memory + t)` of itself. With that factor a steady rate of use comes
     /// to the same utilization however fast blocks come. A slow block counts as one period, because a memory of only
     /// a block or two could not even out messages of different sizes.
+    #[cold]
     pub(crate) fn wake(&mut self, height: Height, running: Time) {
         let memory = (ASSURED_GAS_PERIOD * GAS_MEMORY_PERIODS).as_micros();
         let blocks = u128::from(height.above(self.usage.active_at));

@@ -41,48 +41,64 @@ use crate::{Account, BlockContext, CellHandle, Need, ReturnStack, Router};
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
 /// Most cells await answers from one subnet at a time, and that takes no allocation.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct InFlight(SmallVec<[(SubnetId, u32); 2]>);
+pub(crate) struct InFlight {
+    counts: SmallVec<[(SubnetId, u32); 2]>,
+    total: u64,
+}
+
+impl FromIterator<(SubnetId, u32)> for InFlight {
+    fn from_iter<I: IntoIterator<Item = (SubnetId, u32)>>(counts: I) -> Self {
+        let counts = SmallVec::from_iter(counts);
+        Self { total: counts.iter().map(|(_, count)| u64::from(*count)).sum(), counts }
+    }
+}
 
 impl BorshSerialize for InFlight {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0[..].serialize(writer)
+        self.counts[..].serialize(writer)
     }
 }
 
 impl BorshDeserialize for InFlight {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let counts =
-            (0..u32::deserialize_reader(reader)?).map(|_| BorshDeserialize::deserialize_reader(reader));
-        counts.collect::<io::Result<_>>().map(Self)
+        match u32::deserialize_reader(reader)? {
+            0 => Ok(Self::default()),
+            len => (0..len).map(|_| <(SubnetId, u32)>::deserialize_reader(reader)).collect(),
+        }
     }
 }
 
 impl InFlight {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.counts.is_empty()
     }
 
     /// The most towards any one subnet.
     pub(crate) fn most(&self) -> u32 {
-        self.0.iter().map(|(_, count)| *count).max().unwrap_or(0)
+        self.counts.iter().map(|(_, count)| *count).max().unwrap_or(0)
     }
 
     pub(crate) fn total(&self) -> u64 {
-        self.overdraft(0)
+        self.total
     }
 
     pub(crate) fn towards(&self, subnet: SubnetId) -> u64 {
-        self.find(subnet).map_or(0, |index| self.0[index].1.into())
+        self.find(subnet).map_or(0, |index| self.counts[index].1.into())
     }
 
     /// Rules `quota.new-chain` and `quota.overdrawn`.
     fn has_room(&self, subnet: SubnetId, calls: u32, quota: u32) -> bool {
-        self.towards(subnet) + u64::from(calls) <= quota.into()
-            && self.overdraft(quota) < OVERDRAFT_QUOTAS_MAX * u64::from(quota)
+        // Nearly always all of them together are within the quota.
+        self.total() + u64::from(calls) < quota.into()
+            || (self.towards(subnet) + u64::from(calls) <= quota.into()
+                && self.overdraft(quota) < OVERDRAFT_QUOTAS_MAX * u64::from(quota))
     }
 
     fn overdraft(&self, quota: u32) -> u64 {
-        self.0.iter().map(|(_, count)| u64::from(count.saturating_sub(quota))).sum()
+        if self.total <= quota.into() {
+            return 0;
+        }
+        self.counts.iter().map(|(_, count)| u64::from(count.saturating_sub(quota))).sum()
     }
 
     /// With so many fewer towards each subnet.
@@ -90,7 +106,7 @@ impl InFlight {
         let left = |&(subnet, count): &(SubnetId, u32)| {
             (subnet, u64::from(count).saturating_sub(fewer(subnet)) as u32)
         };
-        Self(self.0.iter().map(left).filter(|(_, count)| *count > 0).collect())
+        self.counts.iter().map(left).filter(|(_, count)| *count > 0).collect()
     }
 
     /// Which limit leaves no room for one more call, in words that are certified.
@@ -104,31 +120,35 @@ impl InFlight {
 
     fn add(&mut self, subnet: SubnetId) {
         match self.find(subnet) {
-            Ok(index) => self.0[index].1 = self.0[index].1.saturating_add(1),
-            Err(index) => self.0.insert(index, (subnet, 1)),
+            Ok(index) if self.counts[index].1 == u32::MAX => return,
+            Ok(index) => self.counts[index].1 += 1,
+            Err(index) => self.counts.insert(index, (subnet, 1)),
         }
+        self.total += 1;
     }
 
     fn remove(&mut self, subnet: SubnetId) {
         match self.find(subnet) {
-            Ok(index) if self.0[index].1 > 1 => self.0[index].1 -= 1,
-            Ok(index) => _ = self.0.remove(index),
-            Err(_) => {}
+            Ok(index) if self.counts[index].1 > 1 => self.counts[index].1 -= 1,
+            Ok(index) => _ = self.counts.remove(index),
+            Err(_) => return,
         }
+        self.total -= 1;
     }
 
     /// Adds what a group has changed of the counts, which were `before`.
     pub(crate) fn join(&mut self, before: &Self, of_group: &Self) {
-        let subnets =
-            BTreeSet::from_iter([&*self, before, of_group].into_iter().flat_map(|it| &it.0).map(|it| it.0));
+        let subnets = BTreeSet::from_iter(
+            [&*self, before, of_group].into_iter().flat_map(|it| &it.counts).map(|it| it.0),
+        );
         let count =
             |subnet| (self.towards(subnet) + of_group.towards(subnet)).saturating_sub(before.towards(subnet));
         let counts = subnets.into_iter().map(|subnet| (subnet, count(subnet).try_into().unwrap_or(u32::MAX)));
-        self.0 = counts.filter(|(_, count)| *count > 0).collect();
+        *self = counts.filter(|(_, count)| *count > 0).collect();
     }
 
     fn find(&self, subnet: SubnetId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&subnet, |(subnet, _)| *subnet)
+        self.counts.binary_search_by_key(&subnet, |(subnet, _)| *subnet)
     }
 }
 
@@ -317,7 +337,7 @@ impl BlockContext {
         let has_overdrawn = || {
             all.overdraft(of_tenant) >= OVERDRAFT_QUOTAS_MAX * u64::from(of_tenant) / 2
                 && own
-                    .0
+                    .counts
                     .iter()
                     .any(|&(to, calls)| u64::from(calls) >= share && all.towards(to) > of_tenant.into())
         };

@@ -5,6 +5,7 @@
 //! `assured_gas`, or at a quarter of a block's gas if that is more. After that its manager goes first.
 
 pub(crate) mod account;
+pub(crate) mod accounts;
 pub(crate) mod in_flight;
 pub(crate) mod pacing;
 pub(crate) mod warm;
@@ -36,7 +37,7 @@ impl BlockContext {
         if self.router.account(id).is_some() {
             self.account(id).set_terms(terms);
         } else {
-            self.router.accounts.insert(id, Account::new(terms, Controls::default(), Usage::default()));
+            self.router.accounts.add(id, Account::new(terms, Controls::default(), Usage::default()));
             self.create_cell(CellId::manager(self.router.here, id), Hash::default());
         }
     }
@@ -48,14 +49,16 @@ impl BlockContext {
     }
 
     /// The tenant must have been admitted, as that of every [`crate::CellHandle`] has.
+    #[inline]
     pub fn account(&mut self, tenant: TenantId) -> &mut Account {
-        let account = self.router.accounts.get_mut(&tenant).expect("only admitted tenants' cells are opened");
+        let account = self.router.accounts.get_mut(tenant).expect("only admitted tenants' cells are opened");
         if account.usage.active_at != self.height {
             account.wake(self.height, self.router.counters.running);
         }
         account
     }
 
+    #[inline]
     pub fn usage_mut(&mut self, tenant: TenantId) -> &mut Usage {
         &mut self.account(tenant).usage
     }
@@ -65,6 +68,7 @@ impl BlockContext {
         self.meter.gas_used
     }
 
+    #[inline]
     pub fn charge(&mut self, tenant: TenantId, gas: u64) {
         self.meter.gas_used += gas;
         self.usage_mut(tenant).recent_gas += gas;
@@ -88,6 +92,7 @@ impl BlockContext {
     }
 
     /// Rule `gas.debt`. Whether the tenant's cells must wait until it has paid for an earlier message.
+    #[inline]
     pub fn is_in_debt(&self, tenant: TenantId) -> bool {
         self.router.account(tenant).is_some_and(|it| self.router.counters.running < it.usage.in_debt_until)
     }
@@ -105,9 +110,9 @@ impl BlockContext {
     /// Writes the usage of each tenant that this block has done anything for.
     pub(crate) fn close_accounts(&mut self) {
         for (id, account) in self.router.accounts.iter().filter(|(_, it)| it.usage.active_at == self.height) {
-            self.state.write(&layout::usage(*id), &account.usage);
+            self.state.write(&layout::usage(id), &account.usage);
             if account.block_gas() > 0 {
-                self.meter.loads.entry(*id).or_default().gas += account.block_gas();
+                self.meter.loads.entry(id).or_default().gas += account.block_gas();
             }
         }
     }

@@ -18,7 +18,6 @@
 
 mod cell;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
@@ -30,7 +29,8 @@ use tess_state::{NodeName, PREFETCHED_KEYS, State};
 use self::cell::WarmCell;
 use crate::bounds::WARM_MEMORY_DIVISOR;
 use crate::layout::{self, Rows, numbered};
-use crate::{Account, BlockContext, Router};
+use crate::quotas::accounts::Accounts;
+use crate::{BlockContext, Router};
 
 /// A row lists so many nodes, and they leave the list together.
 const ROW_NODES: usize = 120;
@@ -130,9 +130,9 @@ impl WarmNodes {
 }
 
 /// Each tenant's share of that much memory. What small tenants leave of an equal share goes to the others.
-pub(crate) fn warm_share(accounts: &BTreeMap<TenantId, Account>, memory: Memory) -> u64 {
+pub(crate) fn warm_share(accounts: &Accounts, memory: Memory) -> u64 {
     let warm_bytes = (u64::from(memory.mib) << 20) / WARM_MEMORY_DIVISOR;
-    let mut sizes = Vec::from_iter(accounts.values().map(|it| it.usage.storage_bytes));
+    let mut sizes = Vec::from_iter(accounts.iter().map(|(_, it)| it.usage.storage_bytes));
     sizes.sort_unstable();
     let (mut left, mut share) = (warm_bytes, warm_bytes);
     for (index, size) in sizes.iter().enumerate() {
@@ -165,6 +165,7 @@ impl BlockContext {
     }
 
     /// Whether the tenant stores more than its share of memory, and so has a list.
+    #[inline]
     pub fn pays_for_disk(&self, tenant: TenantId) -> bool {
         self.router.account(tenant).is_some_and(|account| account.usage.storage_bytes > self.meter.warm_share)
     }

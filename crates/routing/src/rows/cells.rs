@@ -199,7 +199,7 @@ impl BlockContext {
         if let Some(handle) = self.cells.find(id) {
             return Some(handle);
         }
-        if id.subnet != self.router.here || !self.router.accounts.contains_key(&id.tenant) {
+        if id.subnet != self.router.here || self.router.account(id.tenant).is_none() {
             return None;
         }
         let row = self.state.read(&keys::cell(id))?;

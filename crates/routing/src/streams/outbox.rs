@@ -23,6 +23,9 @@ use crate::streams::lanes::{Lane, SliceBytes};
 use crate::streams::liveness::Outage;
 use crate::{BlockContext, Body, Message, Stamp, Stamps};
 
+/// The room that a block's first slice for a peer begins with. Growing to that would copy it nine times.
+const FIRST_SLICE_BYTES: usize = 8 << 10;
+
 /// How far both streams between this subnet and one peer have got. The first three count slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StreamHead {
@@ -81,16 +84,19 @@ impl Outbox {
 
     /// `write` appends one message. Returns its size.
     pub(crate) fn push(&mut self, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) -> u64 {
-        let (mut slice, mut lanes) = self.slices.pop().unwrap_or_default();
+        if self.slices.is_empty() {
+            self.slices.push((Vec::with_capacity(FIRST_SLICE_BYTES), SliceBytes::new()));
+        }
+        let (slice, lanes) = self.slices.last_mut().expect("one has been begun");
         let start = slice.len();
-        write(&mut slice);
+        write(slice);
         let bytes = (slice.len() - start) as u64;
         if start > 0 && slice.len() > SLICE_BYTES_MAX {
             let overflow = slice.split_off(start);
-            self.slices.push((std::mem::replace(&mut slice, overflow), std::mem::take(&mut lanes)));
+            self.slices.push((overflow, [(lane, bytes)].into()));
+        } else {
+            *lanes.entry(lane).or_default() += bytes;
         }
-        *lanes.entry(lane).or_default() += bytes;
-        self.slices.push((slice, lanes));
         bytes
     }
 }
@@ -114,6 +120,7 @@ impl BlockContext {
             return self.streams.out_of_line.push(source);
         }
         self.note_realignment(contents.head.realigned_at);
+        let mut messages = std::mem::take(&mut self.queues.incoming);
         for (number, slice) in contents.slices {
             // Rule `slices.in-order`.
             if number == head.received || (number < head.received && Failpoint::NoDeduplication.is_set()) {
@@ -124,10 +131,11 @@ impl BlockContext {
                     break;
                 }
                 // Rule `slices.whole`.
-                let Some(mut messages) = decode_slice(slice, source, here) else {
+                if decode_slice(slice, source, here, &mut messages).is_none() {
+                    messages.clear();
                     self.streams.undecodable.push((source, number));
                     break;
-                };
+                }
                 if number == head.received {
                     (head.received, head.received_stamp) = (number + 1, stamps.own);
                     self.note_taken(source, stamps.origin);
@@ -139,6 +147,7 @@ impl BlockContext {
                 self.deliver_all(&mut messages);
             }
         }
+        self.queues.incoming = messages;
         // Rule `slices.acknowledged`.
         head.acknowledged = head.acknowledged.max(contents.head.received);
         if head.acknowledged > before.acknowledged {
@@ -191,12 +200,20 @@ pub fn messages_in(certified: &CertifiedSlice, here: SubnetId) -> Vec<Message> {
     let Ok(witness) = Witness::parse(&certified.witness) else { return Vec::new() };
     let slices = Contents::of(&witness, here).into_iter().flat_map(|contents| contents.slices);
     let source = certified.endorsement.header.subnet;
-    slices.filter_map(|(_, slice)| decode_slice(Stamps::split(slice).1, source, here)).flatten().collect()
+    let decode = |(_, slice)| {
+        let mut messages = Vec::new();
+        decode_slice(Stamps::split(slice).1, source, here, &mut messages).map(|()| messages)
+    };
+    slices.filter_map(decode).flatten().collect()
 }
 
-/// Returns all of a slice's messages, or `None` if any of its bytes are not a message from `source` to `here`.
-fn decode_slice(mut slice: &[u8], source: SubnetId, here: SubnetId) -> Option<Vec<Message>> {
-    let mut messages = Vec::new();
+/// Appends a slice's messages. It returns `None` if any of its bytes are not a message from `source` to `here`.
+fn decode_slice(
+    mut slice: &[u8],
+    source: SubnetId,
+    here: SubnetId,
+    messages: &mut Vec<Message>,
+) -> Option<()> {
     while !slice.is_empty() {
         let message = Message::deserialize(&mut slice).ok()?;
         let (Body::Call { from, .. } | Body::Answer { from, .. }) = message.body else { return None };
@@ -205,5 +222,5 @@ fn decode_slice(mut slice: &[u8], source: SubnetId, here: SubnetId) -> Option<Ve
         }
         messages.push(message);
     }
-    Some(messages)
+    Some(())
 }

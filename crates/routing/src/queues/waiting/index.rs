@@ -83,6 +83,10 @@ impl WaitingCell {
 }
 
 impl Waiting {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.cells.is_empty()
+    }
+
     pub(crate) fn load(state: &mut State) -> Self {
         let mut waiting = Self::default();
         state.read_all(layout::waiting_places(), |key, place| waiting.insert(number_of(key), place));

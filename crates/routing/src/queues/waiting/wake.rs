@@ -55,8 +55,13 @@ impl BlockContext {
 
     /// Offers the room that the last message freed to the next cell in turn. Otherwise a cell that has calls in flight
     /// would take back each place that it frees, and one that has none could wait for ever.
+    #[inline]
     pub fn pass_room_on(&mut self) -> Option<(CellHandle, Message)> {
         let (tenant, room) = self.queues.freed.take().filter(|_| !self.router.waiting.cells.is_empty())?;
+        self.offer_room(tenant, room)
+    }
+
+    fn offer_room(&mut self, tenant: TenantId, room: super::Room) -> Option<(CellHandle, Message)> {
         let cell = self.router.turns(tenant, Some(room)).next()?;
         self.router.counters.last_turns.insert((tenant, Some(room)), cell.number);
         // What was held for the cell comes first (rule `quota.held`).
