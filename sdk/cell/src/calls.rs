@@ -6,6 +6,7 @@ use core::marker::PhantomData;
 use borsh::BorshSerialize;
 use tess_macros::data;
 
+use crate::data::encode_within;
 use crate::describe::Fields;
 use crate::ending::tag;
 use crate::{CellId, Ends, Forward, Never, Step, Stop, cell, encode, host};
@@ -72,8 +73,9 @@ impl<'a, R, E> Call<'a, R, E> {
     /// Ends this handler, committing it. However `then` ends is the answer that our own caller gets, which
     /// is why the two must have the same reply and refusal.
     pub fn forward<O: Ends>(self, then: Then<Answer<R, E>, O>) -> Step<O::Reply, O::Refusal> {
-        let call = (self.to, self.method, self.args, then.handler, then.context, Trailing(self.callee));
-        Err(Stop::Forward(Forward(encode(&(tag::FORWARD, call)))))
+        let (args, context) = (self.args.as_slice(), then.context.as_slice());
+        let call = (self.to, self.method, args, then.handler, context, Trailing(self.callee));
+        Err(Stop::Forward(Forward(encode_within(128 + args.len() + context.len(), &(tag::FORWARD, call)))))
     }
 
     /// The cell, the method and the encoded arguments, for a client or a test to sign.

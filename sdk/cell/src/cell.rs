@@ -15,8 +15,12 @@ pub(crate) fn manager() -> CellId {
 }
 
 /// Who sent this message. In an answer handler that is the cell that was called; in a timer, this cell.
+#[inline]
 pub fn caller() -> Caller {
-    read(&host::header().caller)
+    match &host::header().caller {
+        [0, key @ ..] => Caller::Client(*key),
+        [_, cell @ ..] => Caller::Cell(read(cell)),
+    }
 }
 
 /// The key that may upgrade this cell. A query cannot ask.

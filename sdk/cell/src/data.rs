@@ -14,8 +14,45 @@ impl<T: BorshSerialize + BorshDeserialize + Describe> Data for T {}
 
 /// A handler's arguments are encoded one after another, which is also the encoding of their tuple.
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
-    value.serialize(&mut bytes).expect("the value has no encoding");
+    encode_within(128, value)
+}
+
+/// The same, for a value that will most likely take no more than `bytes`.
+#[inline]
+pub(crate) fn encode_within(bytes: usize, value: &impl BorshSerialize) -> Vec<u8> {
+    let mut writer = Writer(Vec::with_capacity(bytes));
+    value.serialize(&mut writer).expect("the value has no encoding");
+    writer.0
+}
+
+/// Appends to a vector. Borsh's own writer lends the vector to the code that grows it, so its length has to be stored and loaded
+/// again for every field.
+struct Writer(Vec<u8>);
+
+impl Write for Writer {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> Result<()> {
+        while self.0.capacity().wrapping_sub(self.0.len()) < bytes.len() {
+            self.0 = grown(core::mem::take(&mut self.0), bytes.len());
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn grown(mut bytes: Vec<u8>, more: usize) -> Vec<u8> {
+    bytes.reserve(more);
     bytes
 }
 
