@@ -70,9 +70,7 @@ pub(super) fn function(
     // Gas is taken for every run, but checked only where control can come round again: on entry, at the head of a
     // loop, and on leaving a counted frame. So a handler overshoots by one pass through two functions at most.
     let (mut is_checked, mut entry_price) = (true, u64::from(own_locals) / 4);
-    let mut rest = &operators[..];
-    for run in ends_of_runs(&operators).split_inclusive(|ends_run| *ends_run) {
-        let run = rest.split_off(..run.len()).expect("there is a flag for each instruction");
+    for run in operators.split_inclusive(|(operator, _)| ends_run(operator)) {
         let prices = run.iter().map(|(operator, height)| gas::of(operator, *height));
         let price = std::mem::take(&mut entry_price) + prices.sum::<u64>();
         if price > 0 || is_checked {
@@ -99,40 +97,10 @@ pub(super) fn function(
     Ok(rewritten)
 }
 
-/// For each instruction, whether the next can be skipped, or reached from elsewhere.
-///
-/// A branch to code that can only trap does not count. Most of a Rust program's are such, and whoever takes one has merely paid for
-/// the rest of its run too.
-fn ends_of_runs(operators: &[(Operator, u16)]) -> Vec<bool> {
+/// Whether the next instruction can be skipped, or reached from elsewhere.
+fn ends_run(operator: &Operator) -> bool {
     use Operator::*;
-    let (mut open, mut closes_loop) = (Vec::new(), Vec::new());
-    for (operator, _) in operators {
-        match operator {
-            Block { .. } | Loop { .. } | If { .. } => open.push(matches!(operator, Loop { .. })),
-            End => closes_loop.push(open.pop() == Some(true)),
-            _ => {}
-        }
-    }
-    // Going backwards: whether control must trap from here on, and the same for the target of each open label.
-    let (mut traps, mut labels, mut ends) = (false, Vec::new(), vec![false; operators.len()]);
-    for ((operator, _), ends_run) in operators.iter().zip(&mut ends).rev() {
-        let target_traps = |depth: u32| labels.iter().nth_back(depth as usize) == Some(&true);
-        (traps, *ends_run) = match *operator {
-            Unreachable => (true, false),
-            Return | BrTable { .. } => (false, false),
-            Br { relative_depth } => (target_traps(relative_depth), false),
-            BrIf { relative_depth } => (traps && target_traps(relative_depth), !target_traps(relative_depth)),
-            Else => (target_traps(0), true),
-            Loop { .. } | If { .. } => (false, true),
-            _ => (traps, matches!(operator, End)),
-        };
-        match operator {
-            Block { .. } | Loop { .. } | If { .. } => _ = labels.pop(),
-            End => labels.push(closes_loop.pop() == Some(false) && traps),
-            _ => {}
-        }
-    }
-    ends
+    matches!(operator, Loop { .. } | If { .. } | Else | End | BrIf { .. })
 }
 
 /// Our count of a function's frame. The compiler does not optimise, so on any processor a frame holds only the
