@@ -94,6 +94,8 @@ pub(super) struct Function<'a> {
 pub(super) struct Outline {
     /// In order of [`Handler::key`].
     pub(super) handlers: Vec<Handler>,
+    /// Their tags, side by side.
+    handler_tags: Vec<u32>,
     pub(super) memory_bytes: usize,
     /// A new memory is all zeros from this address on.
     pub(super) data_end: usize,
@@ -115,7 +117,7 @@ impl Outline {
 
     pub(super) fn handler_named(&self, kind: &str, name: &str) -> Option<usize> {
         let tag = tag_of(kind, name);
-        let first = self.handlers.partition_point(|it| it.tag < tag);
+        let first = self.handler_tags.iter().filter(|it| **it < tag).count();
         if self.handlers.get(first).is_some_and(|it| it.name == name && it.kind == kind) {
             return Some(first);
         }
@@ -128,12 +130,11 @@ pub(super) struct Handler {
     pub(super) kind: String,
     pub(super) name: String,
     pub(super) function: u32,
-    tag: u32,
 }
 
 impl Handler {
     fn key(&self) -> (u32, &str, &str) {
-        (self.tag, &self.name, &self.kind)
+        (tag_of(&self.kind, &self.name), &self.name, &self.kind)
     }
 }
 
@@ -340,8 +341,7 @@ impl Survey<'_> {
         };
         at_most(NAME_BYTES_MAX, "bytes in a handler's name", name.len())?;
         require(is_handler, &format!("`{}` must be a function from nothing to i64", export.name))?;
-        let (function, tag) = (export.index, tag_of(kind, name));
-        self.outline.handlers.push(Handler { kind: kind.into(), name: name.into(), function, tag });
+        self.outline.handlers.push(Handler { kind: kind.into(), name: name.into(), function: export.index });
         Ok(())
     }
 
@@ -367,6 +367,7 @@ impl Survey<'_> {
         outline.compile_gas = compile_gas::with_descriptions(outline.compile_gas, wasm.len(), described);
         at_most(compile_gas::LARGE_MODULE_MAX as usize, "gas of compiling", outline.compile_gas as usize)?;
         outline.handlers.sort_by(|a, b| a.key().cmp(&b.key()));
+        outline.handler_tags = outline.handlers.iter().map(|it| it.key().0).collect();
         Ok(outline)
     }
 }

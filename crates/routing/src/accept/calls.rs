@@ -125,10 +125,11 @@ impl BlockContext {
         let mut ahead =
             [1, 2].map(|rounds| calls.iter().skip(rounds * PREFETCHED_KEYS).map(|call| call.signed));
         for calls in calls.chunks(PREFETCHED_KEYS) {
-            ahead[0].by_ref().take(PREFETCHED_KEYS).for_each(prefetch_call);
-            ahead[1].by_ref().take(PREFETCHED_KEYS).for_each(prefetch_value);
             self.prefetch_calls(calls.iter().map(|call| call.signed));
             for &call in calls {
+                // One at a time, so that they overlap with work, and not with each other.
+                ahead[0].next().into_iter().for_each(prefetch_call);
+                ahead[1].next().into_iter().for_each(prefetch_value);
                 // No load on its tenant keeps an owner from its manager.
                 let is_exempt = call.signed.cell().is_manager() || Failpoint::UnboundedAcceptance.is_set();
                 let taken = self.open_callee(call.signed).and_then(|handle| {

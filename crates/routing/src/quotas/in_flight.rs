@@ -24,7 +24,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::io;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -40,10 +40,16 @@ use crate::{Account, BlockContext, CellHandle, Need, ReturnStack, Router};
 
 /// How many calls to each subnet await their answer. In order of subnet, and without zeros.
 /// Most cells await answers from one subnet at a time, and that takes no allocation.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct InFlight {
     counts: SmallVec<[(SubnetId, u32); 2]>,
     total: u64,
+}
+
+impl fmt::Debug for InFlight {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("InFlight").field(&self.counts).finish()
+    }
 }
 
 impl FromIterator<(SubnetId, u32)> for InFlight {

@@ -126,6 +126,9 @@ fn nothing_is_left_for_the_next_message() {
          (else (i32.store (local.get $a) (i32.const 1))))",
         "(i32.store8 (local.get $a) (i32.const 0)) (loop (i32.store8 offset=1 (local.get $a) (local.get $a))
          (br_if 0 (i32.lt_u (local.tee $a (i32.add (local.get $a) (i32.const 5001))) (i32.const 60000))))",
+        "(i32.store (select (i32.const 100) (i32.const 40000) (i32.const 0)) (i32.const 1))",
+        "(i32.store (block (result i32) (drop (br_if 0 (i32.const 40000) (i32.const 1))) (i32.const 100)) (i32.const 1))",
+        "(i64.store offset=248 (i32.const 40959) (i64.const -1))",
         "(global.set $secret (i64.const 1))",
         "(drop (memory.grow (i32.const 1)))",
     ];
