@@ -13,7 +13,7 @@ A call with a new pass has three points to decompress, each by 254 squarings and
 
 | Option | |
 |---|---|
-| The author sends each point's x | Saves the checkers' decompression, for 96 bytes more on a call of 213. Not built |
+| The author sends each point's x | Saves the checkers' decompression, for 96 bytes more on a call of 213. [Built later](coordinates.md) |
 | Check only a sample of the passes | A liar could then let some callers in without one. Not built |
 | Halve the keys' scalars by lattice reduction | 48 additions in place of 64, less the reduction itself. Not built |
 | Products by floating-point FMA | On paper a quarter fewer instructions, if rounding is controlled. Not built |

@@ -35,6 +35,16 @@ pub struct SignatureBatch {
     library: BatchLibrary,
 }
 
+/// The x of a signature's two points, which their encodings leave out. Zeros stand for one that is not known.
+///
+/// Without IFMA, finding them is two fifths of a check. Whoever is given them only has to test them, and finds any that are false for
+/// itself. So they never change a verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Coordinates {
+    pub r: [u8; 32],
+    pub key: [u8; 32],
+}
+
 /// What evaluates a batch's equation. Both follow ZIP-215, so they differ only in speed, and the default is the quicker one here.
 #[derive(Clone, Copy, Debug)]
 pub enum BatchLibrary {
@@ -63,6 +73,7 @@ struct Entry {
     message: usize,
     end: usize,
     is_known: bool,
+    given: Coordinates,
 }
 
 impl Default for SignatureBatch {
@@ -83,6 +94,19 @@ impl SignatureBatch {
 
     pub fn push(&mut self, key: PublicKey, namespace: &[u8], message: &[u8], signature: Signature) {
         self.push_entry(key, namespace, message, signature, false);
+    }
+
+    /// The same, with what an earlier check of the signature is said to have found.
+    pub fn push_with(
+        &mut self,
+        key: PublicKey,
+        namespace: &[u8],
+        message: &[u8],
+        signature: Signature,
+        given: Coordinates,
+    ) {
+        self.push(key, namespace, message, signature);
+        self.entries.last_mut().expect("it has just been pushed").given = given;
     }
 
     /// Rule `keys.tables`. The same for a key that will sign many more, and that strangers cannot choose.
@@ -107,7 +131,14 @@ impl SignatureBatch {
             transcript.extend_from_slice(part);
             transcript.len() - part.len()
         });
-        self.entries.push(Entry { start, namespace, message, end: transcript.len(), is_known });
+        self.entries.push(Entry {
+            start,
+            namespace,
+            message,
+            end: transcript.len(),
+            is_known,
+            given: Coordinates::default(),
+        });
     }
 
     pub fn len(&self) -> usize {
@@ -121,62 +152,68 @@ impl SignatureBatch {
     /// Whether every signature is valid. An empty batch is.
     #[must_use]
     pub fn verify(&self) -> bool {
-        self.all_valid(0..self.len())
+        self.all_valid(0..self.len(), None)
     }
 
     /// The positions of the invalid signatures, in order.
     pub fn forged(&self) -> Vec<usize> {
+        if self.verify() { Vec::new() } else { self.search() }
+    }
+
+    /// The same, or else each signature's coordinates. There are none unless our own equation has been used.
+    pub fn coordinates_or_forged(&self) -> Result<Vec<Coordinates>, Vec<usize>> {
+        let mut found = Vec::new();
+        if self.all_valid(0..self.len(), Some(&mut found)) { Ok(found) } else { Err(self.search()) }
+    }
+
+    fn search(&self) -> Vec<usize> {
         let mut forged = Vec::new();
-        if self.verify() {
-            return forged;
-        }
         // Halving would cost a forger nothing and us a batch check for every level. Instead, try
         // small runs, and stop trying them whole for as long as forgeries keep coming.
         let mut hopeful = self.len() > SEARCH_ENTRIES;
         for start in (0..self.len()).step_by(SEARCH_ENTRIES) {
             let run = start..self.len().min(start + SEARCH_ENTRIES);
             let found_before = forged.len();
-            if !(hopeful && self.all_valid(run.clone())) {
-                forged.extend(run.filter(|&index| !self.all_valid(index..index + 1)));
+            if !(hopeful && self.all_valid(run.clone(), None)) {
+                forged.extend(run.filter(|&index| !self.all_valid(index..index + 1, None)));
             }
             hopeful = forged.len() == found_before;
         }
         forged
     }
 
-    fn all_valid(&self, run: Range<usize>) -> bool {
+    fn all_valid(&self, run: Range<usize>, found: Option<&mut Vec<Coordinates>>) -> bool {
         let entries = &self.entries[run];
-        if entries.iter().any(|&entry| PublicKey(*self.key(entry)).has_small_order()) {
+        if entries.iter().any(|entry| PublicKey(*self.key(entry)).has_small_order()) {
             return false;
         }
         let is_batch = entries.len() >= EQUATION_ENTRIES_MIN;
         let operation = if is_batch { Operation::Ed25519VerifyInBatch } else { Operation::Ed25519Verify };
-        meter::count(operation, entries.len(), || self.all_hold(entries))
+        meter::count(operation, entries.len(), || self.all_hold(entries, found))
     }
 
-    fn all_hold(&self, entries: &[Entry]) -> bool {
+    fn all_hold(&self, entries: &[Entry], found: Option<&mut Vec<Coordinates>>) -> bool {
         // The memo knows signatures one by one, however each replica happens to group them. So does the stand-in.
         if memo::is_enabled() || crate::stand_in::is_on() {
-            return entries.iter().all(|&entry| self.is_valid(entry));
+            return entries.iter().all(|entry| self.is_valid(entry));
         }
         #[cfg(target_arch = "x86_64")]
         if entries.iter().all(|entry| entry.is_known) {
-            return self.hold_without_tables(&crate::known_keys::unproven(entries, |it| {
-                (self.key(it), self.bytes(it))
-            }));
+            let unproven = crate::known_keys::unproven(entries, |it| (self.key(&it), self.bytes(&it)));
+            return self.hold_without_tables(&unproven, None);
         }
-        self.hold_without_tables(entries)
+        self.hold_without_tables(entries, found)
     }
 
-    fn hold_without_tables(&self, entries: &[Entry]) -> bool {
+    fn hold_without_tables(&self, entries: &[Entry], found: Option<&mut Vec<Coordinates>>) -> bool {
         match self.library {
             BatchLibrary::Commonware if entries.len() >= EQUATION_ENTRIES_MIN => {
                 self.holds_in_commonware(entries)
             }
             BatchLibrary::Own if entries.len() >= OWN_EQUATION_ENTRIES_MIN => {
-                self.holds_in_own_equation(entries)
+                self.holds_in_own_equation(entries, found)
             }
-            _ => entries.iter().all(|&entry| self.is_valid(entry)),
+            _ => entries.iter().all(|entry| self.is_valid(entry)),
         }
     }
 
@@ -187,51 +224,51 @@ impl SignatureBatch {
         ChaCha12Rng::from_seed(blake3::derive_key("tessellate ed25519 batch", checked))
     }
 
-    fn holds_in_own_equation(&self, entries: &[Entry]) -> bool {
+    fn holds_in_own_equation(&self, entries: &[Entry], found: Option<&mut Vec<Coordinates>>) -> bool {
         let (mut coefficients, mut random) = (self.coefficients(entries), [0; 16]);
         let mut equation = Equation::new();
-        for &entry in entries {
+        for entry in entries {
             let Some(signature) = Challenged::read(self.bytes(entry)) else { return false };
             coefficients.fill_bytes(&mut random);
-            equation.add(signature, u128::from_le_bytes(random));
+            equation.add(signature, &entry.given, u128::from_le_bytes(random));
         }
-        equation.holds()
+        let holds = equation.holds();
+        found.into_iter().for_each(|found| found.extend(equation.coordinates()));
+        holds
     }
 
     fn holds_in_commonware(&self, entries: &[Entry]) -> bool {
-        let decoded: Vec<(VerifyingKey, signing::Signature)> = entries
-            .iter()
-            .map(|&entry| (decode(self.key(entry)), decode(&self.signature(entry).0)))
-            .collect();
+        let decoded: Vec<(VerifyingKey, signing::Signature)> =
+            entries.iter().map(|entry| (decode(self.key(entry)), decode(&self.signature(entry).0))).collect();
         VerifyingKey::verify_batch(
             &mut self.coefficients(entries),
             &decoded,
             |index, (public_key, signature)| {
-                let (namespace, message) = self.signed(entries[index]);
+                let (namespace, message) = self.signed(&entries[index]);
                 BatchEntry { namespace, message, public_key, signature }
             },
             &Sequential,
         )
     }
 
-    fn is_valid(&self, entry: Entry) -> bool {
+    fn is_valid(&self, entry: &Entry) -> bool {
         let (namespace, message) = self.signed(entry);
         PublicKey(*self.key(entry)).verify(namespace, message, &self.signature(entry))
     }
 
-    fn signed(&self, entry: Entry) -> (&[u8], &[u8]) {
+    fn signed(&self, entry: &Entry) -> (&[u8], &[u8]) {
         (&self.transcript[entry.namespace..entry.message], &self.transcript[entry.message..entry.end])
     }
 
-    fn bytes(&self, entry: Entry) -> &[u8] {
+    fn bytes(&self, entry: &Entry) -> &[u8] {
         &self.transcript[entry.start..entry.end]
     }
 
-    fn key(&self, entry: Entry) -> &[u8; 32] {
+    fn key(&self, entry: &Entry) -> &[u8; 32] {
         &self.bytes(entry).as_chunks().0[2]
     }
 
-    fn signature(&self, entry: Entry) -> Signature {
+    fn signature(&self, entry: &Entry) -> Signature {
         let (parts, _) = self.bytes(entry).as_chunks::<32>();
         Signature(bytemuck::must_cast([parts[1], parts[0]]))
     }

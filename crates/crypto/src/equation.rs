@@ -12,6 +12,7 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
+use crate::Coordinates;
 use crate::kept::{Kept, kept};
 
 /// With fewer terms, the vector code's fixed cost is more than it saves.
@@ -35,52 +36,70 @@ impl<'a> Challenged<'a> {
     }
 }
 
+/// A compressed point, and what to multiply it by.
+#[derive(Clone, Copy)]
+pub(crate) struct Term {
+    pub(crate) point: [u8; 32],
+    pub(crate) scalar: Scalar,
+    /// What the point's x is said to be, or zeros.
+    pub(crate) x: [u8; 32],
+}
+
 /// The terms so far. Those of one key are joined, so a pass costs less than a call.
 pub(crate) struct Equation {
-    commitments: Kept<([u8; 32], Scalar)>,
-    keys: Kept<([u8; 32], WideSum)>,
-    /// For each first byte, where the last key that began with it is. Keys that displace each other only have a term more.
+    /// Each R is followed by its key, unless that is joined to an earlier one.
+    terms: Kept<Term>,
+    /// Where each key's term is, and its scalar.
+    keys: Kept<(usize, WideSum)>,
+    /// For each first byte, the last of those that began with it. Keys that displace each other only have a term more.
     last_keys: [usize; 256],
+    /// For each signature, where the terms of its R and its key are.
+    signatures: Kept<[usize; 2]>,
     base: WideSum,
 }
 
 impl Equation {
     pub(crate) fn new() -> Self {
-        Self {
-            commitments: kept!(([u8; 32], Scalar)),
-            keys: kept!(([u8; 32], WideSum)),
-            last_keys: [0; _],
-            base: WideSum::default(),
-        }
+        let (terms, keys, signatures) = (kept!(Term), kept!((usize, WideSum)), kept!([usize; 2]));
+        Self { terms, keys, last_keys: [0; _], signatures, base: WideSum::default() }
     }
 
-    pub(crate) fn add(&mut self, Challenged { key, r, s, h }: Challenged, random: u128) {
+    pub(crate) fn add(&mut self, Challenged { key, r, s, h }: Challenged, given: &Coordinates, random: u128) {
         // A 128th bit would carry into the scalar's upper half.
-        let z = random >> 1;
-        self.commitments.push((*r, Scalar::from(z)));
-        let place = &mut self.last_keys[usize::from(key[0])];
-        if self.keys.get(*place).is_none_or(|(last, _)| last != key) {
-            *place = self.keys.len();
-            self.keys.push((*key, WideSum::default()));
+        let (z, of_r) = (random >> 1, self.terms.len());
+        self.terms.push(Term { point: *r, scalar: Scalar::from(z), x: given.r });
+        let last = &mut self.last_keys[usize::from(key[0])];
+        if self.keys.get(*last).is_none_or(|(term, _)| self.terms[*term].point != *key) {
+            *last = self.keys.len();
+            self.keys.push((self.terms.len(), WideSum::default()));
+            self.terms.push(Term { point: *key, scalar: Scalar::ZERO, x: given.key });
         }
-        self.keys[*place].1.add_product(z, &h);
+        let (of_key, sum) = &mut self.keys[*last];
+        sum.add_product(z, &h);
         self.base.add_product(z, &s);
+        self.signatures.push([of_r, *of_key]);
     }
 
-    pub(crate) fn holds(self) -> bool {
-        let (mut terms, base) = (self.commitments, -self.base.reduced());
-        terms.extend(self.keys.iter().map(|(key, sum)| (*key, sum.reduced())));
+    pub(crate) fn holds(&mut self) -> bool {
+        let (terms, base) = (&mut *self.terms, -self.base.reduced());
+        self.keys.iter().for_each(|(term, sum)| terms[*term].scalar = sum.reduced());
         #[cfg(target_arch = "x86_64")]
         if terms.len() >= VECTOR_TERMS_MIN
             && let Some(avx2) = crate::avx2::Avx2::detect()
         {
-            terms.push((curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED.0, base));
-            return avx2.has_small_sum(&terms);
+            let point = curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED.0;
+            terms.push(Term { point, scalar: base, x: [0; 32] });
+            return avx2.has_small_sum(terms);
         }
-        let points = terms.iter().map(|(point, _)| CompressedEdwardsY(*point).decompress());
-        let scalars = terms.iter().map(|(_, scalar)| scalar).chain([&base]);
+        let points = terms.iter().map(|term| CompressedEdwardsY(term.point).decompress());
+        let scalars = terms.iter().map(|term| &term.scalar).chain([&base]);
         EdwardsPoint::optional_multiscalar_mul(scalars, points.chain([Some(ED25519_BASEPOINT_POINT)]))
             .is_some_and(|sum| sum.is_small_order())
+    }
+
+    /// Each signature's, as far as [`Self::holds`] has found them.
+    pub(crate) fn coordinates(&self) -> impl Iterator<Item = Coordinates> {
+        self.signatures.iter().map(|[r, key]| Coordinates { r: self.terms[*r].x, key: self.terms[*key].x })
     }
 }
 

@@ -20,6 +20,6 @@ mod newtype;
 mod stand_in;
 pub mod threshold;
 
-pub use batch::{BatchLibrary, SignatureBatch};
+pub use batch::{BatchLibrary, Coordinates, SignatureBatch};
 pub use ed25519::{PublicKey, SecretKey, Signature, SmallOrderKey};
 pub use hash::{Hash, sha256};

@@ -13,4 +13,4 @@ pub use admission::{
 };
 pub use batches::{Availability, Pool, Sealer};
 pub use call_map::{CallMap, call_map, fingerprint};
-pub use signatures::CallVerifier;
+pub use signatures::{CallCoordinates, CallVerifier};

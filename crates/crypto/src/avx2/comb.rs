@@ -49,7 +49,7 @@ impl Comb {
     pub(super) fn new(point: &[u8; 32]) -> Option<Self> {
         let (curve, mut power) = (Curve::new(), Points::IDENTITY);
         let [point] = curve.decompress(&[[*point; LANES]]);
-        power.add_affine(&point?);
+        power.add_affine(&curve.addends(&point?));
         let mut powers = [PackedPoint::zeroed(); WORDS * TEETH];
         for place in 0..powers.len() {
             power.scatter(&mut powers, [place; LANES]);
@@ -65,8 +65,8 @@ impl Comb {
             sums[half..].iter_mut().for_each(|sum| curve.add(sum, &twice));
         }
         let mut entries = vec![PackedAddend::ZERO; WORDS * ENTRIES];
-        for (entry, (x, y)) in Points::to_affine(&sums).iter().enumerate() {
-            curve.addends(x, y).scatter(&mut entries, std::array::from_fn(|word| word * ENTRIES + entry));
+        for (entry, points) in Points::to_affine(&sums).iter().enumerate() {
+            curve.addends(points).scatter(&mut entries, std::array::from_fn(|word| word * ENTRIES + entry));
         }
         Some(Self(entries))
     }
@@ -125,8 +125,8 @@ pub(super) fn check(base: &Comb, claims: &[Claim]) -> Vec<bool> {
     let (fours, others) = claims.as_chunks::<LANES>();
     let groups = fours.iter().map(|four| &four[..]).chain(others.chunks(1));
     let mut verdicts = Vec::with_capacity(claims.len());
-    for (group, (x, y)) in groups.zip(Points::to_affine(&sums)) {
-        let are_encoded = are_encoded_as(&x, &y, &std::array::from_fn(|lane| group[lane % group.len()].r));
+    for (group, points) in groups.zip(Points::to_affine(&sums)) {
+        let are_encoded = are_encoded_as(&points, &std::array::from_fn(|lane| group[lane % group.len()].r));
         verdicts.extend(&are_encoded[..group.len()]);
     }
     verdicts

@@ -20,6 +20,10 @@ const fn width(limb: usize) -> i32 {
     26 - (limb % 2) as i32
 }
 
+const fn first_bit(limb: usize) -> usize {
+    (51 * limb).div_ceil(2)
+}
+
 const fn mask(limb: usize) -> i64 {
     (1 << width(limb)) - 1
 }
@@ -43,16 +47,31 @@ impl Field {
     };
 
     /// Reads the low 255 bits of each, which need not be below p.
+    #[target_feature(enable = "avx2")]
     pub(super) fn from_bytes(lanes: &[[u8; 32]; 4]) -> Self {
-        let mut limbs = Self::ZERO.0;
+        let (words, mut limbs) = (transpose(cast(*lanes)), Self::ZERO.0);
         for_limbs!(I, {
-            const FIRST_BIT: usize = (51 * I).div_ceil(2);
-            limbs[I] = cast(lanes.each_ref().map(|bytes| {
-                let word = u32::from_le_bytes(std::array::from_fn(|index| bytes[FIRST_BIT / 8 + index]));
-                i64::from(word >> (FIRST_BIT % 8)) & mask(I)
-            }));
+            let below = _mm256_srli_epi64::<{ first_bit(I) as i32 % 64 }>(words[first_bit(I) / 64]);
+            let above =
+                _mm256_slli_epi64::<{ 64 - first_bit(I) as i32 % 64 }>(words[(first_bit(I) / 64 + 1) % 4]);
+            limbs[I] = _mm256_and_si256(_mm256_or_si256(below, above), _mm256_set1_epi64x(mask(I)));
         });
         Self(limbs)
+    }
+
+    #[target_feature(enable = "avx2")]
+    pub(super) fn to_bytes(self) -> [[u8; 32]; 4] {
+        let (limbs, mut words) = (self.canonical(), [_mm256_setzero_si256(); 4]);
+        for_limbs!(I, {
+            let (below, above) = (first_bit(I) / 64, (first_bit(I) / 64 + 1) % 4);
+            words[below] =
+                _mm256_or_si256(words[below], _mm256_slli_epi64::<{ first_bit(I) as i32 % 64 }>(limbs[I]));
+            words[above] = _mm256_or_si256(
+                words[above],
+                _mm256_srli_epi64::<{ 64 - first_bit(I) as i32 % 64 }>(limbs[I]),
+            );
+        });
+        cast(transpose(words))
     }
 
     #[inline]
@@ -263,4 +282,17 @@ impl Field {
         }
         powers[STEPS.len()]
     }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+    let (ab_even, ab_odd) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
+    let (cd_even, cd_odd) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
+    [
+        _mm256_permute2x128_si256::<0x20>(ab_even, cd_even),
+        _mm256_permute2x128_si256::<0x20>(ab_odd, cd_odd),
+        _mm256_permute2x128_si256::<0x31>(ab_even, cd_even),
+        _mm256_permute2x128_si256::<0x31>(ab_odd, cd_odd),
+    ]
 }

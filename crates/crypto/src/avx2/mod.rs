@@ -11,14 +11,10 @@ mod sum;
 #[cfg(test)]
 mod tests;
 
-use curve25519_dalek::Scalar;
-
 pub(crate) use self::comb::{Claim, Comb};
+use crate::equation::Term;
 
 const LANES: usize = 4;
-
-/// A compressed point, and what to multiply it by.
-pub(crate) type Term = ([u8; 32], Scalar);
 
 /// Proof that the processor has AVX2, which is all that this module's functions require.
 #[derive(Clone, Copy)]
@@ -29,8 +25,8 @@ impl Avx2 {
         is_x86_feature_detected!("avx2").then_some(Self(()))
     }
 
-    /// Whether every point is on the curve, and eight times the sum is the identity.
-    pub(crate) fn has_small_sum(self, terms: &[Term]) -> bool {
+    /// Whether every point is on the curve, and eight times the sum is the identity. If so, every term now has its true x.
+    pub(crate) fn has_small_sum(self, terms: &mut [Term]) -> bool {
         // SAFETY: `self` shows that there is AVX2.
         unsafe { sum::is_small(terms, sum::windows_for) }
     }

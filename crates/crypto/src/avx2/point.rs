@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::field::{Field, Lanes, Pairs};
+use super::field::{Field, Lanes, Pairs, transpose};
 
 /// The curve's constant, -121665 / 121666, and a square root of -1, each as its low and high half.
 const D: [u128; 2] = [0x00700a4d4141d8ab75eb4dca135978a3, 0x52036cee2b6ffe738cc740797779e898];
@@ -29,7 +29,13 @@ pub(super) struct Points {
     t: Field,
 }
 
-/// Four points with z = 1, in the form that is quickest to add.
+/// Four points with z = 1.
+pub(super) struct Affine {
+    pub(super) x: Field,
+    y: Field,
+}
+
+/// The same, in the form that is quickest to add.
 pub(super) struct Addends {
     y_plus_x: Field,
     y_minus_x: Field,
@@ -55,13 +61,9 @@ impl Curve {
     ///
     /// Each squaring waits for the one before, so two groups of four are a tenth quicker together than in turn.
     #[target_feature(enable = "avx2")]
-    pub(super) fn decompress<const N: usize>(&self, groups: &[[[u8; 32]; 4]; N]) -> [Option<Addends>; N] {
-        let ys = groups.each_ref().map(Field::from_bytes);
-        // x^2 = u / v.
-        let fractions = ys.each_ref().map(|y| {
-            let yy = y.squared(1);
-            (yy.sub(&Field::ONE), yy.mul(&self.d).add(&Field::ONE))
-        });
+    pub(super) fn decompress<const N: usize>(&self, groups: &[[[u8; 32]; 4]; N]) -> [Option<Affine>; N] {
+        let ys = groups.each_ref().map(|it| Field::from_bytes(it));
+        let fractions = ys.each_ref().map(|y| self.square_of_x(y));
         let powers = Field::pow_p58(fractions.each_ref().map(|(u, v)| u.mul(v)));
         std::array::from_fn(|it| self.with_x(&ys[it], &fractions[it], &powers[it], has_top_bit(&groups[it])))
     }
@@ -73,7 +75,7 @@ impl Curve {
         (u, v): &(Field, Field),
         power: &Field,
         must_be_odd: Lanes,
-    ) -> Option<Addends> {
+    ) -> Option<Affine> {
         let root = power.mul(u);
         let vxx = root.squared(1).mul(v);
         let (is_root, is_root_of_negative) = (u.sub(&vxx).is_zero(), u.add(&vxx).is_zero());
@@ -82,12 +84,31 @@ impl Curve {
         }
         let x = root.or_where(is_root_of_negative, &root.mul(&self.sqrt_minus_one));
         let x = x.or_where(_mm256_xor_si256(x.is_odd(), must_be_odd), &Field::ZERO.sub(&x).carried());
-        Some(self.addends(&x, y))
+        Some(Affine { x, y: *y })
+    }
+
+    /// The points that have these encodings and these x, and for each whether there is such a point. It is then the one that
+    /// [`Self::decompress`] finds, since a y has only x and -x, of which one is odd unless both are 0.
+    #[target_feature(enable = "avx2")]
+    pub(super) fn complete(&self, encodings: &[[u8; 32]; 4], xs: &[[u8; 32]; 4]) -> (Affine, [bool; 4]) {
+        let (x, y) = (Field::from_bytes(xs), Field::from_bytes(encodings));
+        let (u, v) = self.square_of_x(&y);
+        let has_other_sign = _mm256_xor_si256(x.is_odd(), has_top_bit(encodings));
+        let is_right = _mm256_andnot_si256(has_other_sign, u.sub(&x.squared(1).mul(&v)).is_zero());
+        (Affine { x, y }, cast::<_, [u64; 4]>(is_right).map(|it| it != 0))
+    }
+
+    /// As a numerator and a denominator, which is never 0.
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn square_of_x(&self, y: &Field) -> (Field, Field) {
+        let yy = y.squared(1);
+        (yy.sub(&Field::ONE), yy.mul(&self.d).add(&Field::ONE))
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub(super) fn addends(&self, x: &Field, y: &Field) -> Addends {
+    pub(super) fn addends(&self, Affine { x, y }: &Affine) -> Addends {
         Addends {
             y_plus_x: y.add(x).carried(),
             y_minus_x: y.sub(x).carried(),
@@ -185,19 +206,19 @@ impl Points {
         Self { x, y, z, t }
     }
 
-    /// The x and y of each. It inverts only the product of all z.
+    /// It inverts only the product of all z.
     #[target_feature(enable = "avx2")]
-    pub(super) fn to_affine(points: &[Self]) -> Vec<(Field, Field)> {
+    pub(super) fn to_affine(points: &[Self]) -> Vec<Affine> {
         let mut product = Field::ONE;
         // At first each x holds the product of the z before it.
         let mut affine = Vec::from_iter(points.iter().map(|it| {
             let with_it = product.mul(&it.z);
-            (std::mem::replace(&mut product, with_it), Field::ZERO)
+            Affine { x: std::mem::replace(&mut product, with_it), y: Field::ZERO }
         }));
         // p - 2 is 8 (p - 5) / 8 + 3.
         let [power] = Field::pow_p58([product]);
         let mut inverse = power.squared(3).mul(&product.squared(1)).mul(&product);
-        for (point, (x, y)) in points.iter().zip(&mut affine).rev() {
+        for (point, Affine { x, y }) in points.iter().zip(&mut affine).rev() {
             let over_z = inverse.mul(x);
             (*x, *y, inverse) = (point.x.mul(&over_z), point.y.mul(&over_z), inverse.mul(&point.z));
         }
@@ -273,7 +294,7 @@ impl PackedAddend {
 
 /// For each point, whether these bytes are its usual encoding: y below p, and a top bit that is x's lowest.
 #[target_feature(enable = "avx2")]
-pub(super) fn are_encoded_as(x: &Field, y: &Field, encodings: &[[u8; 32]; 4]) -> [bool; 4] {
+pub(super) fn are_encoded_as(Affine { x, y }: &Affine, encodings: &[[u8; 32]; 4]) -> [bool; 4] {
     let mut differences = _mm256_xor_si256(x.is_odd(), has_top_bit(encodings));
     for (ours, theirs) in y.canonical().into_iter().zip(Field::from_bytes(encodings).0) {
         differences = _mm256_or_si256(differences, _mm256_xor_si256(ours, theirs));
@@ -305,17 +326,4 @@ fn gather<const N: usize>([a, b, c, d]: [&[__m256i; N]; 4]) -> [[__m256i; 4]; N]
 #[target_feature(enable = "avx2")]
 fn all(lanes: Lanes) -> bool {
     _mm256_movemask_epi8(lanes) == -1
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
-    let (ab_even, ab_odd) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
-    let (cd_even, cd_odd) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
-    [
-        _mm256_permute2x128_si256::<0x20>(ab_even, cd_even),
-        _mm256_permute2x128_si256::<0x20>(ab_odd, cd_odd),
-        _mm256_permute2x128_si256::<0x31>(ab_even, cd_even),
-        _mm256_permute2x128_si256::<0x31>(ab_odd, cd_odd),
-    ]
 }

@@ -8,8 +8,9 @@ use std::array::from_fn;
 
 use bytemuck::Zeroable;
 
+use super::LANES;
 use super::point::{Addends, Curve, PackedAddend, PackedPoint, Points};
-use super::{LANES, Term};
+use crate::equation::Term;
 use crate::kept::{Kept, kept};
 
 const LANE_BITS: usize = 32;
@@ -46,7 +47,7 @@ pub(super) fn windows_for(halves: usize) -> usize {
 }
 
 #[target_feature(enable = "avx2")]
-pub(super) fn is_small(terms: &[Term], windows_for: impl Fn(usize) -> usize) -> bool {
+pub(super) fn is_small(terms: &mut [Term], windows_for: impl Fn(usize) -> usize) -> bool {
     let (curve, halves) = (Curve::new(), [kept!((u32, i128)), kept!((u32, i128))]);
     let mut scratch = Scratch {
         addends: kept!(PackedAddend),
@@ -69,31 +70,48 @@ pub(super) fn is_small(terms: &[Term], windows_for: impl Fn(usize) -> usize) -> 
 impl Scratch {
     /// Returns whether every point is on the curve.
     #[target_feature(enable = "avx2")]
-    fn read(&mut self, curve: &Curve, terms: &[Term]) -> bool {
+    fn read(&mut self, curve: &Curve, terms: &mut [Term]) -> bool {
         let count = u32::try_from(terms.len()).expect("so many terms would take 256 GiB");
-        for (point, (_, scalar)) in (0..count).zip(terms) {
+        for (point, Term { scalar, .. }) in (0..count).zip(&*terms) {
             let [lower, upper] =
                 [0, 1].map(|half| i128::from_le_bytes(scalar.as_bytes().as_chunks().0[half]));
             for (halves, half) in self.halves.iter_mut().zip([lower, upper + i128::from(lower < 0)]) {
                 halves.extend((half != 0).then_some((point, half)));
             }
         }
-        self.addends.resize(terms.len().next_multiple_of(LANES), PackedAddend::ZERO);
-        let (eights, rest) = terms.as_chunks::<{ 2 * LANES }>();
-        let firsts = |size: usize, from: usize| (from..terms.len()).step_by(size);
-        firsts(2 * LANES, 0).take(eights.len()).all(|first| self.decompress::<2>(curve, terms, first))
-            && firsts(LANES, terms.len() - rest.len()).all(|first| self.decompress::<1>(curve, terms, first))
+        self.addends.resize(terms.len(), PackedAddend::ZERO);
+        let (mut given, mut unknown) = (kept!(usize), kept!(usize));
+        for (place, term) in terms.iter().enumerate() {
+            if term.x == [0; 32] { &mut unknown } else { &mut given }.push(place);
+        }
+        for four in given.chunks(LANES) {
+            let [places] = in_lanes(four);
+            let (points, are_right) =
+                curve.complete(&places.map(|it| terms[it].point), &places.map(|it| terms[it].x));
+            curve.addends(&points).scatter(&mut self.addends, places);
+            unknown
+                .extend(four.iter().zip(are_right).filter(|(_, is_right)| !is_right).map(|(place, _)| place));
+        }
+        unknown.chunks(2 * LANES).all(|places| match places.len() > LANES {
+            true => self.decompress::<2>(curve, terms, in_lanes(places)),
+            false => self.decompress::<1>(curve, terms, in_lanes(places)),
+        })
     }
 
-    /// Takes `N` groups of four points. The last term stands in for those that are missing.
     #[target_feature(enable = "avx2")]
-    fn decompress<const N: usize>(&mut self, curve: &Curve, terms: &[Term], first: usize) -> bool {
-        let places: [[usize; LANES]; N] = from_fn(|group| from_fn(|lane| first + group * LANES + lane));
-        let groups = curve.decompress(&places.map(|four| four.map(|it| terms[it.min(terms.len() - 1)].0)));
-        groups
-            .iter()
-            .zip(places)
-            .all(|(it, places)| it.as_ref().map(|it| it.scatter(&mut self.addends, places)).is_some())
+    fn decompress<const N: usize>(
+        &mut self,
+        curve: &Curve,
+        terms: &mut [Term],
+        places: [[usize; LANES]; N],
+    ) -> bool {
+        let groups = curve.decompress(&places.map(|four| four.map(|it| terms[it].point)));
+        for (points, places) in groups.iter().zip(places) {
+            let Some(points) = points else { return false };
+            curve.addends(points).scatter(&mut self.addends, places);
+            places.into_iter().zip(points.x.to_bytes()).for_each(|(place, x)| terms[place].x = x);
+        }
+        true
     }
 
     /// In each lane, the sum of the points times that lane's bits of one half.
@@ -165,6 +183,11 @@ impl Scratch {
             curve.add(sums, &Points::gather(&self.totals, places(ended)));
         }
     }
+}
+
+/// The last place stands in for those that are missing.
+fn in_lanes<const N: usize>(places: &[usize]) -> [[usize; LANES]; N] {
+    from_fn(|group| from_fn(|lane| places[(group * LANES + lane).min(places.len() - 1)]))
 }
 
 /// One digit from each lane's bits of `half`, by Booth's rule: a window's top bit counts negative, and once more in the window above.

@@ -9,14 +9,34 @@ use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use super::field::Field;
-use super::sum::is_small;
-use super::{Claim, Comb, Term, comb};
+use super::point::Curve;
+use super::sum;
+use super::{Claim, Comb, comb};
+use crate::equation::Term;
 
 fn run(test: unsafe fn(&mut ChaCha12Rng)) {
     if is_x86_feature_detected!("avx2") {
         // SAFETY: AVX2 is all that the tests require.
         unsafe { test(&mut ChaCha12Rng::seed_from_u64(1)) }
     }
+}
+
+/// It is the same when every x is given: right, negated or false, or by a second encoding.
+#[target_feature(enable = "avx2")]
+fn is_small(terms: &[([u8; 32], Scalar)], windows_for: impl Fn(usize) -> usize + Copy) -> bool {
+    let mut terms = Vec::from_iter(terms.iter().map(|&(point, scalar)| Term { point, scalar, x: [0; 32] }));
+    let verdict = sum::is_small(&mut terms, windows_for);
+    for first in 0..if terms.len() < 10 { 5 } else { 1 } {
+        let mut given = terms.clone();
+        for (index, Term { x, .. }) in given.iter_mut().enumerate() {
+            let number = BigUint::from_bytes_le(x);
+            let others = [number.clone(), p() - &number, &number + 1u8, &number + p(), number + (p() + 19u8)];
+            let bytes = others[(first + index) % 5].to_bytes_le();
+            *x = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
+        }
+        assert_eq!(sum::is_small(&mut given, windows_for), verdict);
+    }
+    verdict
 }
 
 fn bytes(random: &mut ChaCha12Rng) -> [u8; 32] {
@@ -121,11 +141,31 @@ fn exactly_the_encodings_that_dalek_reads_are_points_and_the_same_ones() {
 }
 
 #[test]
+fn only_the_x_that_decompression_finds_completes_a_point() {
+    #[target_feature(enable = "avx2")]
+    fn test(random: &mut ChaCha12Rng) {
+        let curve = Curve::new();
+        for bit in 0..255 {
+            let points =
+                [(); 4].map(|()| EdwardsPoint::mul_base(&Scalar::from(random.next_u64())).compress().0);
+            let [found] = curve.decompress(&[points]);
+            let (mut xs, mut points) = (found.unwrap().x.to_bytes(), points);
+            assert_eq!(curve.complete(&points, &xs).1, [true; 4]);
+            xs[0][bit / 8] ^= 1 << (bit % 8);
+            points[1][bit / 8] ^= 1 << (bit % 8);
+            points[3][31] ^= 0x80;
+            assert_eq!(curve.complete(&points, &xs).1, [false, false, true, false]);
+        }
+    }
+    run(test);
+}
+
+#[test]
 fn with_digits_of_any_width_a_sum_is_small_until_one_bit_of_a_scalar_is_added() {
     #[target_feature(enable = "avx2")]
     fn test(random: &mut ChaCha12Rng) {
         for (windows, count) in (4..=11).flat_map(|it| (0..30).chain([700]).map(move |count| (it, count))) {
-            let (mut terms, mut sum) = (Vec::<Term>::new(), Scalar::ZERO);
+            let (mut terms, mut sum) = (Vec::new(), Scalar::ZERO);
             for _ in 0..count {
                 let [logarithm, scalar] = [(); 2].map(|()| awkward_scalar(random));
                 terms.push((with_torsion(random, &logarithm), scalar));

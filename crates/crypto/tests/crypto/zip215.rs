@@ -191,14 +191,32 @@ fn batches_of_any_size_and_mix_of_awkward_signatures_agree_with_single_checks() 
         let (first, forged) =
             (draws.below(valid.len() - variety), (round % 2 == 1).then(|| draws.below(size)));
         let mut batches = [BatchLibrary::Commonware, BatchLibrary::Own].map(SignatureBatch::with_library);
+        let mut picked = Vec::new();
         for place in 0..size {
             let (key, signature) = match forged == Some(place) {
                 true => invalid[draws.below(invalid.len())],
                 false => valid[first + draws.below(variety)],
             };
             batches.iter_mut().for_each(|batch| batch.push(key, b"n", b"m", signature));
+            picked.push((key, signature));
         }
-        for batch in batches {
+        // Coordinates change nothing, though some are another signature's. Those of a batch with a forgery come from its valid ones.
+        let mut batch = SignatureBatch::with_library(BatchLibrary::Own);
+        let twins =
+            picked.iter().enumerate().map(|(place, it)| if forged == Some(place) { &valid[0] } else { it });
+        twins.for_each(|(key, signature)| batch.push(*key, b"n", b"m", *signature));
+        let (found, mut given) =
+            (batch.coordinates_or_forged().unwrap(), SignatureBatch::with_library(BatchLibrary::Own));
+        for (place, (key, signature)) in picked.into_iter().enumerate() {
+            given.push_with(
+                key,
+                b"n",
+                b"m",
+                signature,
+                found[if draws.below(8) == 0 { draws.below(size) } else { place }],
+            );
+        }
+        for batch in batches.into_iter().chain([given]) {
             assert_eq!((batch.verify(), batch.forged()), (forged.is_none(), Vec::from_iter(forged)));
         }
     }

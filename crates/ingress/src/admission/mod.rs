@@ -44,6 +44,8 @@ pub use unverified::HURRIED_CHECK_INTERVAL;
 use unverified::UnverifiedCalls;
 pub use window::BlockReport;
 
+use crate::CallCoordinates;
+
 /// A call that has waited this long for its check is refused, because another replica may have room for it.
 const WAIT_MAX: Duration = Duration::from_millis(400);
 /// The most that may wait at one stage. It holds several of the largest calls.
@@ -79,6 +81,8 @@ pub struct Refusal {
 pub struct Taken {
     /// For the batch.
     pub calls: Vec<(SignedCall, ConnectionId)>,
+    /// Rule `batches.coordinates`. One for each of those.
+    pub coordinates: Vec<CallCoordinates>,
     /// Copies of calls that were executed while these waited. They take nothing from anyone's share.
     pub executed: Vec<(SignedCall, ConnectionId)>,
 }
@@ -319,7 +323,8 @@ impl Admission {
         if has_admitted && calls.is_empty() {
             self.queue.window.cancel(now);
         }
-        Taken { calls: calls.into_iter().map(Verified::into_parts).collect(), executed }
+        let coordinates = calls.iter().map(|call| call.coordinates).collect();
+        Taken { calls: calls.into_iter().map(Verified::into_parts).collect(), coordinates, executed }
     }
 
     /// Counts the calls of a peer's valid batch against their senders.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_crypto::{BatchLibrary, SignatureBatch};
 use tess_ingress::CallVerifier;
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::{BATCH_BYTES_MAX, MODULE_BYTES_MAX};
@@ -318,6 +319,52 @@ fn a_batch_carries_its_calls_passes() {
 
     assert_eq!(tess_protocol::decode::<Batch>(&sent).unwrap().calls(), calls);
     assert_eq!(tess_protocol::decode::<SignedCall>(&tess_protocol::encode(&calls[0])).unwrap().pass(), None);
+}
+
+/// Rule `batches.coordinates`.
+#[test]
+fn a_batch_is_taken_with_what_the_check_has_found_for_each_of_its_calls() {
+    let mut node = Node::with(|terms| terms.pass_policy = Some(policy(0)));
+    node.verifier = CallVerifier::with_library(BatchLibrary::Own);
+    for client in 0..30 {
+        node.offer_with_pass(
+            "holder",
+            &call(client, 1, 0, 100),
+            &pass(ISSUER, client, 1, START + HOUR).to_bytes(),
+        );
+        node.offer("to another tenant", &call(client, 2, 1, 100), 1);
+    }
+    node.check();
+
+    let taken = node.admission.take(node.now, usize::MAX, |_| false);
+
+    let found = |key, namespace, message: &[u8], signature| {
+        let mut copies = SignatureBatch::with_library(BatchLibrary::Own);
+        (0..30).for_each(|_| copies.push(key, namespace, message, signature));
+        copies.coordinates_or_forged().unwrap()[0]
+    };
+    let expected = taken.calls.iter().map(|(call, _)| {
+        let own = found(call.sender(), SignedCall::NAMESPACE, &call.id().0.0, call.signature());
+        let of_pass = call.pass().map(|IssuedPass { issuer, pass }| {
+            found(*issuer, Pass::NAMESPACE, &pass.message(call.pass_subject()), pass.signature).r
+        });
+        [own.r, own.key, of_pass.unwrap_or_default()]
+    });
+    assert_eq!((taken.calls.len(), &taken.coordinates), (60, &Vec::from_iter(expected)));
+}
+
+#[test]
+fn false_coordinates_change_no_verdict() {
+    let mut calls =
+        Vec::from_iter((0..30).map(|it| call(it, 1, 0, 100).with_pass(issued(pass(ISSUER, it, 1, START)))));
+    let is_valid = |calls: &[SignedCall]| {
+        let given = calls.iter().map(|call| (call, Some(&[[1; 32], [0xff; 32], [7; 32]])));
+        CallVerifier::default().all_signed_with(SignatureBatch::with_library(BatchLibrary::Own), given)
+    };
+
+    assert!(is_valid(&calls));
+    calls[7] = forged(&calls[7]);
+    assert!(!is_valid(&calls));
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub(crate) type Name = &'static str;
 
 pub(crate) struct Node {
     pub(crate) admission: Admission,
-    verifier: CallVerifier,
+    pub(crate) verifier: CallVerifier,
     /// By the numbers of their connections.
     names: Vec<Name>,
     pub(crate) now: Time,

@@ -270,6 +270,28 @@ fn a_batch_is_taken_on_the_word_of_f_plus_one_and_checked_here_if_that_is_late()
 }
 
 #[test]
+fn coordinates_are_held_only_from_the_author_for_each_of_its_calls_and_until_they_are_of_no_use() {
+    let held = |from, count: usize, then: fn(&mut Pool, BatchId)| {
+        let (mut pool, _) = node();
+        let batch = spread(&mut pool, PEER, 0..1, 2)[0];
+        pool.add_coordinates(from, batch, vec![[[1; 32]; 3]; count]);
+        then(&mut pool, batch);
+        pool.take_coordinates(batch).len()
+    };
+
+    assert_eq!(
+        [(PEER, 2), (PEER, 3), (LIAR, 2)].map(|(from, count)| held(from, count, |_, _| {})),
+        [2, 0, 0]
+    );
+    assert_eq!(held(PEER, 2, |pool, batch| pool.executed(&block_of(&[batch]))), 0);
+    let too_late = |pool: &mut Pool, batch| {
+        pool.attested(MAKER, &[batch]);
+        pool.add_coordinates(PEER, batch, vec![[[1; 32]; 3]; 2]);
+    };
+    assert_eq!(held(PEER, 0, too_late), 0);
+}
+
+#[test]
 fn the_wait_for_attestations_shrinks_when_a_slow_spell_ends() {
     let (mut pool, peers) = node();
     let batches = spread(&mut pool, LIAR, 0..1, 1);

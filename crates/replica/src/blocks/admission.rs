@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tess_execution::{Executed, Summary};
 use tess_failpoints::Failpoint;
-use tess_ingress::{BlockReport, CheckedCalls, Refusal, TenantTerms};
+use tess_ingress::{BlockReport, CallCoordinates, CheckedCalls, Refusal, TenantTerms};
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::time_proof::TimeCall;
@@ -94,14 +94,24 @@ impl Admission {
         self.calls.is_checking()
     }
 
-    /// The calls for the next batch, all with good signatures. The last may pass `bytes_max`, but they fit in a batch.
+    /// The calls for the next batch, all with good signatures, and their coordinates. The last may pass `bytes_max`, but they fit in a batch.
     ///
     /// A call that has been executed while it waited is left out (rule `batches.repeats`), and its connection is told the outcome.
-    pub(crate) fn take(&mut self, now: Time, bytes_max: usize, pending: &PendingRequests) -> Vec<SignedCall> {
+    pub(crate) fn take(
+        &mut self,
+        now: Time,
+        bytes_max: usize,
+        pending: &PendingRequests,
+    ) -> (Vec<SignedCall>, Vec<CallCoordinates>) {
         let taken = self.calls.take(now, bytes_max, |call| pending.knows(call));
         let all = taken.calls.iter().chain(&taken.executed);
         self.taken.extend(all.map(|(call, connection)| (call.id(), SentWith::of(call), *connection)));
-        self.time_calls.drain(..).chain(taken.calls.into_iter().map(|(call, _)| call)).collect()
+        let coordinates =
+            [vec![CallCoordinates::default(); self.time_calls.len()], taken.coordinates].concat();
+        (
+            self.time_calls.drain(..).chain(taken.calls.into_iter().map(|(call, _)| call)).collect(),
+            coordinates,
+        )
     }
 
     /// Counts the calls of a peer's valid batch against their senders.

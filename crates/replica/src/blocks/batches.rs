@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use tess_crypto::SecretKey;
 use tess_failpoints::probe;
-use tess_ingress::{Pool, Sealer};
+use tess_ingress::{CallCoordinates, Pool, Sealer};
 use tess_peers::{PeerHealth, Peers};
 use tess_protocol::{Batch, BatchId, Block, Epoch, Height, Identity, NodeIndex, NodeSet, Subnet, Time};
 
@@ -33,6 +33,9 @@ use crate::workers::VerifierWorker;
 
 /// Fewer calls are not worth waking another verifier: they take about 4 ms.
 const JOB_CALLS_MIN: usize = 600;
+
+/// Rule `batches.coordinates`. Those of fewer calls would save four checkers less than their message costs twelve peers.
+const COORDINATES_CALLS_MIN: usize = 8;
 
 /// A batch that is due this soon after a poll is not worth a poll of its own.
 pub(crate) const SEAL_EARLY_MAX: Duration = Duration::from_millis(1);
@@ -129,13 +132,18 @@ impl Batches {
         out: &mut Outbox,
     ) {
         while room > 0 && admission.has_calls() {
-            let calls = admission.take(now, room, pending);
+            let (calls, coordinates) = admission.take(now, room, pending);
             if calls.is_empty() {
                 break;
             }
             room = room.saturating_sub(self.sealer.note_sealed(&calls));
             let batch = Batch::seal(self.sealer.next_salt(now), &calls, &[], &[]);
-            admission.sealed(now, self.spread(now, batch, out));
+            let batch = self.spread(now, batch, out);
+            let found = coordinates.iter().filter(|it| **it != CallCoordinates::default()).count();
+            if self.pool.wants_coordinates() && found >= COORDINATES_CALLS_MIN.max(calls.len() / 2) {
+                self.send_like(&batch, PeerMessage::Coordinates(batch.id(), coordinates), out);
+            }
+            admission.sealed(now, batch);
         }
     }
 
@@ -158,12 +166,16 @@ impl Batches {
             "sealed"
         );
         self.pool.add_own(now, batch.clone());
-        let message = PeerMessage::Batch(batch.clone());
+        self.send_like(&batch, PeerMessage::Batch(batch.clone()), out);
+        batch
+    }
+
+    /// Sends a message to each peer when this batch goes to it.
+    fn send_like(&self, batch: &Batch, message: PeerMessage, out: &mut Outbox) {
         match self.coming_makers.filter(|_| batch.is_for_any_block() && batch.size() <= PARKED_BYTES_MAX) {
             Some(makers) => out.broadcast_with_vote(makers, message),
             None => out.broadcast(message),
         }
-        batch
     }
 
     /// Of those that are held.
@@ -240,7 +252,8 @@ impl Batches {
             {
                 job.push(next);
             }
-            out.verifier(VerifierTask::Verify(job, directory.clone()));
+            let given = job.iter().map(|batch| self.pool.take_coordinates(batch.id())).collect();
+            out.verifier(VerifierTask::Verify(job, given, directory.clone()));
         }
         if !self.attestations.is_empty() {
             // Rule `send.with-vote`. Nobody needs them before the votes to finalize have arrived.

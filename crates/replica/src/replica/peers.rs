@@ -32,7 +32,7 @@ impl Replica {
                 _ if from.subnet != self.me.subnet => false,
                 PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
                 PeerMessage::Batch(batch) => batch.is_for_any_block() && !self.consensus.awaits_batch(),
-                PeerMessage::Acknowledge(_) | PeerMessage::Pong(_) => true,
+                PeerMessage::Acknowledge(_) | PeerMessage::Coordinates(..) | PeerMessage::Pong(_) => true,
                 PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
                 PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
                 _ => false,
@@ -82,6 +82,7 @@ impl Replica {
                 self.batches.pool.add(now, from, batch.clone());
                 self.check_slices_ahead(from, &batch)
             }
+            PeerMessage::Coordinates(batch, given) => self.batches.pool.add_coordinates(from, batch, given),
             PeerMessage::Acknowledge(batches) => self.batches.pool.acknowledged(from, &batches),
             PeerMessage::Attest(batches) => self.batches.pool.attested(from, &batches),
             PeerMessage::FetchBatches(wanted) if is_replay => self.serve_replay(now, from, wanted),
