@@ -253,28 +253,35 @@ fn put_call(bytes: &mut Vec<u8>, call: &SignedCall, last: Option<&IssuedPass>) {
 fn take_calls(batch: &Bytes, rest: &mut &[u8]) -> Result<Vec<SignedCall>, Malformed> {
     let count = take::<u32>(rest)? as usize;
     let mut calls = Vec::with_capacity(count.min(rest.len() / SignedCall::BYTES_MIN));
-    let mut last_pass = None;
-    for _ in 0..count {
-        let call = take_call(batch, rest, last_pass)?;
-        last_pass = call.pass().copied().or(last_pass);
+    let (mut holders, mut passes) =
+        (Vec::with_capacity(calls.capacity()), Vec::with_capacity(calls.capacity()));
+    for index in 0..count {
+        let (call, pass) = take_call(batch, rest, passes.last())?;
         calls.push(call);
+        holders.extend(pass.is_some().then_some(index));
+        passes.extend(pass);
     }
+    SignedCall::hand_out(&mut calls, holders, passes);
     Ok(calls)
 }
 
-fn take_call(batch: &Bytes, rest: &mut &[u8], last: Option<IssuedPass>) -> Result<SignedCall, Malformed> {
+fn take_call(
+    batch: &Bytes,
+    rest: &mut &[u8],
+    last: Option<&IssuedPass>,
+) -> Result<(SignedCall, Option<IssuedPass>), Malformed> {
     let word = take::<u32>(rest)? as usize;
     let flags = if word & HAS_PASS == 0 { 0 } else { word & (HAS_PASS | SAME_ISSUER | SAME_TIMES) };
     let bytes = rest.split_off(..word & !flags).ok_or_else(|| Malformed("the batch is cut short".into()))?;
     let call = SignedCall::parse(batch.slice_ref(bytes))?;
     if flags == 0 {
-        return Ok(call);
+        return Ok((call, None));
     }
     let last = || last.ok_or_else(|| Malformed("the batch's first pass is not whole".into()));
     let issuer = if flags & SAME_ISSUER == 0 { take(rest)? } else { last()?.issuer };
     let pass =
         if flags & SAME_TIMES == 0 { take(rest)? } else { Pass { signature: take(rest)?, ..last()?.pass } };
-    Ok(call.with_pass(IssuedPass { issuer, pass }))
+    Ok((call, Some(IssuedPass { issuer, pass })))
 }
 
 fn take<T: BorshDeserialize>(rest: &mut &[u8]) -> Result<T, Malformed> {

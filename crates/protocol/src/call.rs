@@ -97,12 +97,12 @@ fn method_span(bytes: &[u8]) -> Option<Range<usize>> {
 /// A well-formed call as its client sent it. The signature may still be wrong.
 ///
 /// Every replica handles every call, so this is a view of the bytes that arrived, not a copy of their fields.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 pub struct SignedCall {
     id: CallId,
     bytes: Bytes,
-    /// Not part of the bytes. Only a batch carries it.
-    pass: Option<Arc<IssuedPass>>,
+    /// Not part of the bytes. Only a batch carries it. It is one of a list, so that a batch's passes take one allocation.
+    pass: Option<(Arc<[IssuedPass]>, usize)>,
 }
 
 impl SignedCall {
@@ -124,7 +124,15 @@ impl SignedCall {
 
     /// The same call, with the pass that it came with.
     pub fn with_pass(self, pass: IssuedPass) -> Self {
-        Self { pass: Some(Arc::new(pass)), ..self }
+        Self { pass: Some((Arc::new([pass]), 0)), ..self }
+    }
+
+    /// Gives each pass to the call of that index.
+    pub(crate) fn hand_out(calls: &mut [Self], holders: Vec<usize>, passes: Vec<IssuedPass>) {
+        let passes = Arc::<[_]>::from(passes);
+        for (place, holder) in holders.into_iter().enumerate() {
+            calls[holder].pass = Some((passes.clone(), place));
+        }
     }
 
     /// A copy for whoever has checked the pass, and would only pay for sharing it.
@@ -135,7 +143,7 @@ impl SignedCall {
 
     /// In a valid batch, its issuer has signed it for [`Self::pass_subject`].
     pub fn pass(&self) -> Option<&IssuedPass> {
-        self.pass.as_deref()
+        self.pass.as_ref().map(|(passes, place)| &passes[*place])
     }
 
     pub fn pass_subject(&self) -> PassSubject {
@@ -144,7 +152,7 @@ impl SignedCall {
 
     /// The most that it takes of a batch, but for its length.
     pub fn size(&self) -> usize {
-        self.bytes.len() + self.pass().map_or(0, |_| IssuedPass::BYTES)
+        self.bytes.len() + self.pass.as_ref().map_or(0, |_| IssuedPass::BYTES)
     }
 
     /// The id of a call whose method or arguments are too long, which [`Self::parse`] refuses. Its sender knows it by that.
@@ -236,6 +244,12 @@ fn check_lengths(cell: CellId, method_len: usize, args_len: usize) -> Result<(),
         Err(Malformed(format!("the arguments have {args_len} bytes; {args_max} is the most")))
     } else {
         Ok(())
+    }
+}
+
+impl PartialEq for SignedCall {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes && self.pass() == other.pass()
     }
 }
 

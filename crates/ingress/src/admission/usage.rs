@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
+use prefetch_index::prefetch_index;
 use tess_crypto::PublicKey;
 use tess_protocol::manager::Width;
 use tess_protocol::{SignedCall, Time};
@@ -72,14 +73,24 @@ impl Usage {
         self.note(call).then(|| self.raise(&call.sender()))
     }
 
+    /// Begins to fetch what counting the call will touch, so that the cache misses of a batch overlap.
+    pub(super) fn prefetch(&self, call: &SignedCall) {
+        prefetch_index(&self.counted, self.place_and_mark(call).0);
+        prefetch_index(&self.counters, self.places(&call.sender())[0]);
+    }
+
+    fn place_and_mark(&self, call: &SignedCall) -> (usize, u16) {
+        let hash = self.hasher.hash_one(crate::fingerprint(call.id()));
+        (hash as usize & (self.scale * COUNTED - 1), (hash >> 48) as u16)
+    }
+
     /// Returns whether the call is new.
     fn note(&mut self, call: &SignedCall) -> bool {
         if self.counters.is_empty() {
             (self.counters, self.counted) = (vec![0; self.scale * COUNTERS], vec![0; self.scale * COUNTED]);
         }
-        let hash = self.hasher.hash_one(crate::fingerprint(call.id()));
-        let mark = (hash >> 48) as u16;
-        std::mem::replace(&mut self.counted[hash as usize & (self.scale * COUNTED - 1)], mark) != mark
+        let (place, mark) = self.place_and_mark(call);
+        std::mem::replace(&mut self.counted[place], mark) != mark
     }
 
     fn raise(&mut self, client: &PublicKey) -> u8 {

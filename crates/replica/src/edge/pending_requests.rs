@@ -174,6 +174,10 @@ impl PendingRequests {
         kept_from: Height,
     ) -> EndedWaits {
         let mut ended = EndedWaits::default();
+        // In a loop of their own, the index's cache misses overlap.
+        outcomes
+            .iter()
+            .for_each(|&(call, chunk, last)| self.index.insert(call, Place { height, chunk, last }));
         for &(call, chunk, last) in outcomes {
             if let Some(since) = self.record(now, call, Place { height, chunk, last }) {
                 ended.count += 1;
@@ -220,9 +224,8 @@ impl PendingRequests {
         }
     }
 
-    /// If this ends a wait, returns when that began.
+    /// Takes an outcome that is in the index. If it ends a wait, returns when that began.
     fn record(&mut self, now: Time, call: CallId, place: Place) -> Option<Time> {
-        self.index.insert(call, place);
         let pending = self.calls.get(&fingerprint(call)).filter(|pending| pending.call == call)?;
         let wanted = pending.connections.iter().map(|(connection, _)| (*connection, place.chunk, call));
         self.unproven.entry(place.height).or_insert_with(|| Unproven::new(now)).wanted.extend(wanted);

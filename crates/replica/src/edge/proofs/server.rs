@@ -19,7 +19,7 @@ use tess_protocol::epoch::EpochConfig;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::limits::{CONNECTION_SUBSCRIPTIONS_MAX, FRAME_BYTES_MAX, READ_BYTES_MAX};
 use tess_protocol::{CellId, Height, Proof, SubnetId, TenantId, Time};
-use tess_state::Error;
+use tess_state::{Error, PathPrefetcher};
 
 use super::backlog::{Backlog, PendingRead, Place, height_min};
 use super::cold_proofs::{ColdProofs, Finished, Proved};
@@ -76,6 +76,8 @@ pub(crate) struct ProofServer {
     timers: BTreeSet<(Time, ConnectionId)>,
     retained: RetainedHeights,
     recent: RecentProofs,
+    /// Kept only for its memory.
+    prefetcher: PathPrefetcher,
     cold: ColdProofs,
     trees: AwaitedTrees,
     early: Option<EarlyOutcomes>,
@@ -128,7 +130,10 @@ impl Proofs for ProofServer {
         }
         if !self.queue.is_empty() {
             let newest = self.state.newest_certified(self.progress.certificate);
-            self.take_turn(now, Prover { newest, ..Prover::default() }, clients);
+            let mut prover =
+                Prover { newest, cost_bytes: 0, prefetcher: std::mem::take(&mut self.prefetcher) };
+            self.take_turn(now, &mut prover, clients);
+            self.prefetcher = prover.prefetcher;
         }
         self.counts.records_read = *lock(&self.state.records_read);
         self.metrics.publish(&self.counts);
@@ -159,6 +164,7 @@ impl ProofServer {
             timers: BTreeSet::new(),
             retained: RetainedHeights::default(),
             recent: RecentProofs::default(),
+            prefetcher: PathPrefetcher::default(),
             trees: AwaitedTrees::default(),
             early: None,
             refusals: Vec::new(),
@@ -240,7 +246,7 @@ impl ProofServer {
         self.closing.push(connection);
     }
 
-    fn on_notice(&mut self, Notice { progress, outcomes, trees, early }: Notice) {
+    fn on_notice(&mut self, Notice { progress, outcomes, trees, early, .. }: Notice) {
         self.early = early.or(self.early.take());
         self.trees.notice(trees);
         for chunks in outcomes.chunk_by(|a, b| a.0 == b.0) {
@@ -357,12 +363,12 @@ impl ProofServer {
         }
     }
 
-    fn take_turn(&mut self, now: Time, mut prover: Prover, clients: &mut dyn Clients) {
+    fn take_turn(&mut self, now: Time, prover: &mut Prover, clients: &mut dyn Clients) {
         while !prover.is_turn_over()
             && let Some(connection) = self.queue.pop()
         {
             match clients.room(connection) {
-                Room::Free => self.serve(now, connection, &mut prover, clients),
+                Room::Free => self.serve(now, connection, prover, clients),
                 Room::Full => self.update(connection, |backlog| backlog.place = Place::Blocked),
                 Room::Closed => self.forget(connection),
             }
