@@ -129,7 +129,8 @@ impl Fixture {
             serves_operator: true,
             has_no_seat: false,
         };
-        let notice = Notice { progress, outcomes, trees: Vec::new(), early: None };
+        let notice =
+            Notice { progress, outcomes, trees: Vec::new(), early: None, burst_period: Duration::ZERO };
         self.server.handle(self.now, ProofInput::Notice(notice));
     }
 
