@@ -17,7 +17,6 @@ mod tests;
 mod times;
 
 use std::task::Waker;
-use std::time::Duration;
 
 use tess_protocol::api::{Request, Response};
 use tess_protocol::{Certificate, Height, Time};
@@ -56,8 +55,6 @@ pub struct Notice {
     pub(crate) outcomes: Vec<(ConnectionId, ChunkId)>,
     pub(crate) trees: Vec<AwaitedTree>,
     pub(crate) early: Option<EarlyOutcomes>,
-    /// Rule `clients.bursts`. For the shell: the least time from one of that thread's bursts of work to the next.
-    pub burst_period: Duration,
 }
 
 /// How far the replica has come, and so what it may answer.

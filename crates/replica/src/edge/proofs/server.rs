@@ -246,7 +246,7 @@ impl ProofServer {
         self.closing.push(connection);
     }
 
-    fn on_notice(&mut self, Notice { progress, outcomes, trees, early, .. }: Notice) {
+    fn on_notice(&mut self, Notice { progress, outcomes, trees, early }: Notice) {
         self.early = early.or(self.early.take());
         self.trees.notice(trees);
         for chunks in outcomes.chunk_by(|a, b| a.0 == b.0) {

@@ -129,8 +129,7 @@ impl Fixture {
             serves_operator: true,
             has_no_seat: false,
         };
-        let notice =
-            Notice { progress, outcomes, trees: Vec::new(), early: None, burst_period: Duration::ZERO };
+        let notice = Notice { progress, outcomes, trees: Vec::new(), early: None };
         self.server.handle(self.now, ProofInput::Notice(notice));
     }
 
