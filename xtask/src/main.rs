@@ -7,6 +7,7 @@ mod programs;
 mod ruff;
 mod steps;
 mod test;
+mod train;
 mod version;
 mod web;
 
@@ -35,6 +36,8 @@ enum Task {
     Model,
     /// Raise the protocol version, and record its fixture
     RaiseVersion,
+    /// Build the programs with a profile of some sales on this machine, into target/trained
+    Train,
     /// Watch a small on-sale, sized to this machine; then open the shop
     Demo(Words),
     /// Open a shop with a storefront, a console and a crowd of buyers, and kill its nodes by hand
@@ -71,6 +74,7 @@ fn main() -> anyhow::Result<()> {
             "test --package tess-signer -- --include-ignored --nocapture rules:: handover::",
         )),
         Task::RaiseVersion => version::raise(),
+        Task::Train => train::run(),
         Task::Sim(words) => programs::become_search("tess-sim", words),
         Task::Fuzz(words) => programs::become_search("tess-fuzz", words),
         Task::GasSearch(words) => programs::become_search("tess-gas-search", words),

@@ -50,7 +50,9 @@ fn a_release_build_has_none_even_if_the_simulator_is_built_beside_it() {
 
     let manifest = std::fs::read_to_string(root().join("Cargo.toml")).unwrap();
     let mut release = manifest.split("\n[").filter(|table| {
-        ["release", "quick", "fastest"].iter().any(|it| table.starts_with(&format!("profile.{it}")))
+        ["release", "quick", "fastest", "training"]
+            .iter()
+            .any(|it| table.starts_with(&format!("profile.{it}")))
     });
     assert!(release.all(|table| !table.contains("debug-assertions")));
 }
