@@ -1,6 +1,6 @@
 # Checkpoints off the executing thread
 
-**Partly replaced:** cleaning within a checkpoint is now [a cleaner of its own](pages-and-twigs.md).
+**Partly replaced:** cleaning within a checkpoint is now [a cleaner of its own](pages-and-twigs.md), and a part is [written as it is encoded](streamed-checkpoints.md).
 
 ## The problem
 

@@ -20,7 +20,7 @@ use crate::{Error, Version, VersionNumber};
 /// Each part frees memory, and may then have to wait for a block. So a checkpoint has about so many.
 const PARTS: usize = 4;
 const PART_BYTES_MIN: usize = 1 << 20;
-/// A part is encoded in memory before it is written, so it is at most a quarter of the memory budget, within these.
+/// Nothing that a part saves can be evicted before it ends, so it is at most a quarter of the memory budget, within these.
 const PART_BYTES_MAX: usize = 32 << 20;
 const TIGHT_PART_BYTES: usize = 128 << 10;
 /// Rule `flow.overdraft`. A checkpoint's last part and an old version's spill may both free nothing, so the overdraft must hold the

@@ -6,12 +6,14 @@
 //!
 //! A page or a twig whose contents have not changed is never written again, so it keeps its place for as long as it is live.
 
+use std::io;
+
 use tess_crypto::Hash;
 
 use super::index::Index;
-use super::pages::{EncodedRange, Item, Node};
+use super::pages::{Item, Node, Stretch};
 use super::place::{Address, Place, Stored, Stream};
-use super::segments::Segments;
+use super::segments::Appender;
 use super::twig::{ENTRIES_MAX, Entry, Twig};
 use crate::position::Position;
 use crate::slots::NodeId;
@@ -46,33 +48,31 @@ impl Saved {
     }
 }
 
-pub(super) struct Encoded {
-    /// By stream.
-    pub(super) appends: [Vec<Vec<u8>>; 2],
-    pub(super) saved: Saved,
-    /// Absent if some of the trie is left for a later part.
-    pub(super) root: Option<Place>,
-}
-
 #[derive(Clone, Copy)]
-struct Group<'a> {
+struct Group {
     top: Node,
     entries: usize,
     /// That of its highest entry.
     level: u8,
-    /// Of any page under it that this part has written.
-    key: Option<&'a [u8]>,
+    /// The start and end in [`Encoder::keys`] of a key of any page under it that this part has written.
+    key: Option<[usize; 2]>,
 }
 
-struct Encoder<'a> {
+/// Appends the pages of a trie's stretches, and the twigs above them.
+pub(super) struct Encoder<'a> {
+    appender: Appender<'a>,
+    /// Where the twigs go.
+    stream: Stream,
     index: &'a Index,
     indexing: Indexing,
     /// The groups whose parents have yet to come. One is `None` if it is unfinished.
-    groups: Vec<Option<Group<'a>>>,
+    groups: Vec<Option<Group>>,
+    /// Their keys, end to end.
+    keys: Vec<u8>,
     /// Their entries, end to end. Each comes with the branch at which it parts from the one before, if that is unsaved.
     entries: Vec<Entry>,
     branches: Vec<Option<NodeId>>,
-    address: Address,
+    /// The twigs that have yet to be appended.
     bytes: Vec<u8>,
     saved: Saved,
 }
@@ -88,51 +88,50 @@ pub(super) enum Indexing {
     Follow(Place),
 }
 
-pub(super) fn encode(mut ranges: Vec<EncodedRange>, segments: &Segments, indexing: Indexing) -> Encoded {
-    let mut appends = [Vec::from_iter(ranges.iter_mut().map(|it| std::mem::take(&mut it.bytes))), Vec::new()];
-    let mut ends = Stream::BOTH.map(|stream| segments.end(stream));
-    let mut starts = Vec::new();
-    for bytes in &appends[Stream::Pages as usize] {
-        starts.push(ends[Stream::Pages as usize]);
-        ends[Stream::Pages as usize] += bytes.len() as u64;
-    }
-    let stream = segments.stream_for_twigs() as usize;
-    let (groups, entries, branches, bytes, saved) = Default::default();
-    let mut encoder = Encoder {
-        index: &segments.index,
-        indexing,
-        groups,
-        entries,
-        branches,
-        address: ends[stream],
-        bytes,
-        saved,
-    };
-    for (range, start) in ranges.iter().zip(starts) {
-        encoder.add_range(range, start);
-    }
-    let root = encoder.groups.pop().flatten().map(|mut group| {
-        encoder.close(&mut group, 0);
-        encoder.entries[0].place
-    });
-    appends[stream].push(encoder.bytes);
-    Encoded { appends, saved: encoder.saved, root }
-}
-
 impl<'a> Encoder<'a> {
-    /// Its pages will lie from `start` on.
-    fn add_range(&mut self, range: &'a EncodedRange, start: Address) {
-        self.saved.inner.extend(&range.inner);
+    pub(super) fn new(appender: Appender<'a>, index: &'a Index, indexing: Indexing) -> Self {
+        let (groups, keys, entries, branches, bytes, saved) = Default::default();
+        let stream = appender.stream_for_twigs();
+        Self { appender, stream, index, indexing, groups, keys, entries, branches, bytes, saved }
+    }
+
+    pub(super) fn add(&mut self, stretch: &Stretch) -> io::Result<()> {
+        let start = self.appender.end(Stream::Pages);
+        self.appender.append(Stream::Pages, &stretch.bytes)?;
+        self.add_items(stretch, start);
+        self.append_twigs()
+    }
+
+    /// Syncs what it has appended. It returns the root's place too, unless some of the trie is left for a later part.
+    pub(super) fn finish(mut self) -> io::Result<(Saved, Option<Place>)> {
+        let root = self.groups.pop().flatten().map(|mut group| {
+            self.close(&mut group, 0);
+            self.entries[0].place
+        });
+        self.append_twigs()?;
+        self.appender.finish()?;
+        Ok((self.saved, root))
+    }
+
+    fn append_twigs(&mut self) -> io::Result<()> {
+        self.appender.append(self.stream, &self.bytes)?;
+        self.bytes.clear();
+        Ok(())
+    }
+
+    /// Its pages lie from `start` on.
+    fn add_items(&mut self, stretch: &Stretch, start: Address) {
+        self.saved.inner.extend(&stretch.inner);
         let only = |node: &Node, place| [Entry { hash: node.hash, place, parting: 0 }];
-        for item in &range.items {
+        for item in &stretch.items {
             match item {
                 Item::Stored(node, Stored::At(place)) => self.add_group(*node, &only(node, *place), None),
                 Item::Stored(node, Stored::In(twig)) => self.add_group(*node, twig.entries(), None),
                 Item::Page(node, index) => {
-                    let page = &range.pages[*index as usize];
+                    let page = &stretch.pages[*index as usize];
                     let place = page.place.moved_by(start);
                     self.saved.add_top(*node, place);
-                    let key = &range.keys[page.key.start as usize..page.key.end as usize];
+                    let key = &stretch.keys[page.key.start as usize..page.key.end as usize];
                     self.add_group(*node, &only(node, place), Some(key));
                 }
                 Item::Branch(node, position) => self.add_branch(*node, *position),
@@ -142,7 +141,11 @@ impl<'a> Encoder<'a> {
     }
 
     #[inline]
-    fn add_group(&mut self, top: Node, entries: &[Entry], key: Option<&'a [u8]>) {
+    fn add_group(&mut self, top: Node, entries: &[Entry], key: Option<&[u8]>) {
+        let key = key.map(|key| {
+            self.keys.extend_from_slice(key);
+            [self.keys.len() - key.len(), self.keys.len()]
+        });
         let level = entries.iter().map(|entry| entry.place.level()).max().unwrap_or(0);
         self.groups.push(Some(Group { top, entries: entries.len(), level, key }));
         self.entries.extend_from_slice(entries);
@@ -152,7 +155,9 @@ impl<'a> Encoder<'a> {
     fn add_branch(&mut self, node: Node, position: Position) {
         let (right, left) = (self.groups.pop().flatten(), self.groups.pop().flatten());
         let start = self.entries.len() - [left, right].iter().flatten().map(|it| it.entries).sum::<usize>();
+        let key = [left, right].iter().flatten().find_map(|it| it.key);
         let (Some(mut left), Some(mut right)) = (left, right) else {
+            key.inspect(|[start, _]| self.keys.truncate(*start));
             self.entries.truncate(start);
             self.branches.truncate(start);
             return self.groups.push(None);
@@ -169,7 +174,8 @@ impl<'a> Encoder<'a> {
         self.entries[start + left.entries].parting = position.number();
         self.branches[start + left.entries] = (!node.is_saved).then_some(node.id);
         let (entries, level) = (left.entries + right.entries, left.level.max(right.level));
-        self.groups.push(Some(Group { top: node, entries, level, key: left.key.or(right.key) }));
+        key.inspect(|[_, end]| self.keys.truncate(*end));
+        self.groups.push(Some(Group { top: node, entries, level, key }));
     }
 
     /// Makes one entry of the group whose entries begin at `start`.
@@ -179,13 +185,15 @@ impl<'a> Encoder<'a> {
         }
         let (others, index) = (start + 1..start + group.entries, self.index);
         self.entries[start].parting = 0;
-        let take = |root| index.take_on_path(root, group.key?, group.level + 1);
+        let key = group.key.map(|[start, end]| &self.keys[start..end]);
+        let take = |root| index.take_on_path(root, key?, group.level + 1);
         let old = match self.indexing {
             Indexing::Skip | Indexing::Replace(None) => None,
             Indexing::Replace(Some(root)) => take(root).and(None),
             Indexing::Follow(root) => take(root),
         };
-        let (address, entries) = (self.address + self.bytes.len() as u64, &self.entries[start..others.end]);
+        let address = self.appender.end(self.stream) + self.bytes.len() as u64;
+        let entries = &self.entries[start..others.end];
         let twig = Twig::write(address, entries, old.as_deref(), &index.account, &mut self.bytes);
         // A download soon replaces an incomplete twig.
         if !twig.place.is_incomplete() && !matches!(self.indexing, Indexing::Skip) {

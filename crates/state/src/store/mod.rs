@@ -14,6 +14,7 @@ mod conversion;
 mod directory;
 mod encoder;
 mod ending;
+mod in_order;
 mod index;
 mod manifest;
 mod old_format;

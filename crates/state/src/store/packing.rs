@@ -11,38 +11,64 @@ pub(super) const TAG: u8 = 0x20;
 
 const WORD_BYTES: usize = 8;
 const WORDS_MAX: usize = BUCKET_BYTES_MAX.div_ceil(WORD_BYTES);
+/// Two words are compared at once.
 const PAIR_BYTES: usize = 2 * WORD_BYTES;
-/// Two words, which are compared at once.
-type Pair = [u8; PAIR_BYTES];
+/// How many bits each mask has. The program may not assume an instruction for that.
+static ONES: [u8; 256] = {
+    let (mut ones, mut mask) = ([0; 256], 0);
+    while mask < ones.len() {
+        ones[mask] = mask.count_ones() as u8;
+        mask += 1;
+    }
+    ones
+};
 /// A bucket's entries, with room to read a whole pair at any of their bytes.
 type PaddedRun = [u8; BUCKET_BYTES_MAX + PAIR_BYTES];
 
+/// An entry has at least four bytes, so masks add at most a quarter.
+type Packed = [u8; 1 + BUCKET_BYTES_MAX * 5 / 4 + WORD_BYTES];
+
 pub(super) fn pack(run: &[u8], out: &mut Vec<u8>) {
-    // An entry has at least four bytes, so masks add at most a quarter.
-    let (mut packed, mut length) = ([TAG; 1 + BUCKET_BYTES_MAX * 5 / 4 + WORD_BYTES], 1);
-    let mut pack_word = |word: u64, mut differs: u8| {
-        packed[length] = differs;
-        length += 1;
-        // The bytes that differ are usually neighbours, and then take one store.
-        loop {
-            let same = differs.trailing_zeros() % u8::BITS;
-            packed[length..][..WORD_BYTES].copy_from_slice(&(word >> (8 * same)).to_le_bytes());
-            let later = differs & differs.wrapping_add(1 << same);
-            length += (differs ^ later).count_ones() as usize;
-            differs = later;
-            if differs == 0 {
-                break;
+    let (mut packed, mut length): (Packed, _) = ([TAG; _], 1);
+    let (mut padded, mut start): (PaddedRun, _) = ([0; _], 0);
+    let mut before = [i8x16::ZERO; WORDS_MAX / 2];
+    padded[..run.len()].copy_from_slice(run);
+    for bytes in Entries(run).map(entry_bytes) {
+        let (pairs, _) = padded[start..][..bytes.next_multiple_of(PAIR_BYTES)].as_chunks::<PAIR_BYTES>();
+        for (index, (pair, before)) in pairs.iter().zip(&mut before).enumerate() {
+            let left_bytes = (bytes - index * PAIR_BYTES).min(PAIR_BYTES);
+            let is_in_entry =
+                i8x16::splat(left_bytes as i8).cmp_gt(i8x16::new(std::array::from_fn(|at| at as i8)));
+            let new = is_in_entry.blend(bytemuck::cast(*pair), *before);
+            let [first, second] =
+                (!new.cmp_eq(std::mem::replace(before, new)).move_mask() as u16).to_le_bytes();
+            let words = u128::from_le_bytes(*pair);
+            length = pack_word(&mut packed, length, words as u64, first);
+            if left_bytes > WORD_BYTES {
+                length = pack_word(&mut packed, length, (words >> u64::BITS) as u64, second);
             }
         }
-    };
-    for_each_pair(run, |pair, differs, has_two_words| {
-        let (words, [first, second]) = (u128::from_le_bytes(*pair), differs.to_le_bytes());
-        pack_word(words as u64, first);
-        if has_two_words {
-            pack_word((words >> u64::BITS) as u64, second);
-        }
-    });
+        start += bytes;
+    }
     out.extend_from_slice(&packed[..length]);
+}
+
+/// Adds a word's mask and its bytes that differ, and returns the new length.
+#[inline(always)]
+fn pack_word(packed: &mut Packed, mut length: usize, word: u64, mut differs: u8) -> usize {
+    packed[length] = differs;
+    length += 1;
+    // The bytes that differ are usually neighbours, and then take one store.
+    loop {
+        let same = differs.trailing_zeros() % u8::BITS;
+        packed[length..][..WORD_BYTES].copy_from_slice(&(word >> (8 * same)).to_le_bytes());
+        let later = differs & differs.wrapping_add(1 << same);
+        length += usize::from(ONES[usize::from(differs ^ later)]);
+        differs = later;
+        if differs == 0 {
+            return length;
+        }
+    }
 }
 
 /// Reads what follows the tag. The caller must still check the bucket's hash.
@@ -70,29 +96,6 @@ fn unpack_word(packed: &mut &[u8], word: &mut [u8; WORD_BYTES]) -> Option<()> {
         differs &= differs - 1;
     }
     Some(())
-}
-
-/// Shows each entry as pairs of words, each with the mask of its bytes that differ from the last ones in those places of an entry,
-/// and whether the entry reaches its second word.
-#[inline]
-fn for_each_pair(run: &[u8], mut visit: impl FnMut(&Pair, u16, bool)) {
-    let (mut padded, mut start): (PaddedRun, _) = ([0; _], 0);
-    let mut before = [i8x16::ZERO; WORDS_MAX / 2];
-    padded[..run.len()].copy_from_slice(run);
-    for bytes in Entries(run).map(entry_bytes) {
-        let (pairs, _) = padded[start..][..bytes.next_multiple_of(PAIR_BYTES)].as_chunks::<PAIR_BYTES>();
-        let (last, whole) = pairs.split_last().expect("an entry has a header");
-        let mut compare = |pair: i8x16, before: &mut i8x16, has_two_words| {
-            let same = pair.cmp_eq(std::mem::replace(before, pair));
-            visit(bytemuck::cast_ref(&pair), !same.move_mask() as u16, has_two_words);
-        };
-        whole.iter().zip(&mut before).for_each(|(pair, before)| compare(bytemuck::cast(*pair), before, true));
-        let (last_bytes, before) = (bytes - whole.len() * PAIR_BYTES, &mut before[whole.len()]);
-        let is_in_entry =
-            i8x16::splat(last_bytes as i8).cmp_gt(i8x16::new(std::array::from_fn(|at| at as i8)));
-        compare(is_in_entry.blend(bytemuck::cast(*last), *before), before, last_bytes > WORD_BYTES);
-        start += bytes;
-    }
 }
 
 #[cfg(test)]

@@ -3,29 +3,38 @@
 //!
 //! It only reads the trie, as any other reader does, and never the disk. It keeps no place in it between two parts: each begins
 //! at the root again, and passes by what earlier ones have saved.
+//!
+//! A range is encoded a *stretch* at a time, into buffers that are used again, since fresh memory can cost more than the encoding.
+//! See journal/streamed-checkpoints.md.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tess_crypto::Hash;
 
+use super::in_order::InOrder;
 use super::place::{Place, Stored};
 use super::record::{PAGE_ROWS_MAX, Record};
+use crate::Pool;
 use crate::leaf::Leaf;
 use crate::position::Position;
 use crate::slots::{Body, NodeId, Nodes, Table};
-use crate::{Pool, VALUE_BYTES_MAX};
 
-/// With a pool, the trie is cut into about so many ranges for each thread, since their sizes differ.
-const RANGES_PER_THREAD: usize = 32;
+/// With a pool, the trie is cut into about so many ranges for each thread. Most should be one stretch, since no
+/// thread gets far ahead of the range that is being written.
+const RANGES_PER_THREAD: usize = 256;
 /// Pages are written in batches of about so much, by when their leaves have reached the processor's cache.
 const BATCH_BYTES: usize = 16 << 10;
-/// A part also ends once its lists take so much memory. Small rows with long paths make them many times as large as the pages.
-const LIST_BYTES_MAX: usize = 16 << 20;
-/// About what an item takes, with its share of the other lists and of what the owner is told.
-const ITEM_BYTES: usize = size_of::<Item>() + 40;
+/// A stretch ends after about so much of pages, or so many items.
+const STRETCH_BYTES: usize = 64 << 10;
+const STRETCH_ITEMS: usize = 512;
+/// So many stretches may wait to be written, for each thread.
+const WAITING_PER_THREAD: usize = 3;
+/// A part also ends after so many items, since the owner pauses to note each. Small rows with long paths have many for their bytes.
+const PART_ITEMS_MAX: usize = 160_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct PageLimits {
@@ -75,7 +84,7 @@ impl Source<'_> {
 pub(super) enum Item {
     /// It is on the disk already.
     Stored(Node, Stored),
-    /// With its index in [`EncodedRange::pages`].
+    /// With its index in [`Stretch::pages`].
     Page(Node, u32),
     Branch(Node, Position),
     /// It is left for a later part.
@@ -86,20 +95,42 @@ pub(super) struct Page {
     leaves: Range<u32>,
     memory_bytes: u32,
     is_saved: bool,
-    /// Its address is counted from the start of its range's bytes.
+    /// Its address is counted from the start of its stretch's bytes.
     pub(super) place: Place,
-    /// Its first key, in [`EncodedRange::keys`].
+    /// Its first key, in [`Stretch::keys`].
     pub(super) key: Range<u32>,
 }
 
-#[derive(Default)]
-pub(super) struct EncodedRange {
+pub(super) struct Stretch {
     pub(super) items: Vec<Item>,
     pub(super) pages: Vec<Page>,
     pub(super) bytes: Vec<u8>,
     pub(super) keys: Vec<u8>,
     /// The unsaved nodes below the tops of its pages.
     pub(super) inner: Vec<NodeId>,
+}
+
+impl Default for Stretch {
+    /// Growing by doubling would have each thread take the allocator's pages of many sizes.
+    fn default() -> Self {
+        Self {
+            items: Vec::with_capacity(3 * STRETCH_ITEMS),
+            pages: Vec::with_capacity(STRETCH_ITEMS / 2),
+            bytes: Vec::with_capacity(2 * STRETCH_BYTES),
+            keys: Vec::new(),
+            inner: Vec::new(),
+        }
+    }
+}
+
+impl Stretch {
+    fn clear(&mut self) {
+        self.items.clear();
+        self.pages.clear();
+        self.bytes.clear();
+        self.keys.clear();
+        self.inner.clear();
+    }
 }
 
 /// What the threads of one part have made.
@@ -113,53 +144,56 @@ impl Spent {
     /// Only unsaved pages count, and without any it is never so. Every part therefore brings its checkpoint forward.
     fn is_full(&self, limits: PageLimits) -> bool {
         let bytes = self.page_bytes.load(Relaxed);
-        bytes >= limits.part_bytes || (bytes > 0 && self.items.load(Relaxed) * ITEM_BYTES >= LIST_BYTES_MAX)
+        bytes >= limits.part_bytes || (bytes > 0 && self.items.load(Relaxed) >= PART_ITEMS_MAX)
     }
 }
 
+#[derive(Clone, Copy)]
 enum Visit {
     Enter(NodeId),
     Leave(NodeId, Position),
 }
 
-/// Returns lists of items that make up the trie under `root`, when they are put end to end.
+/// Gives `write` stretches whose items make up the trie under `root`, when they are put end to end.
 pub(super) fn encode(
     table: &Table,
     (root, earlier): (NodeId, &Earlier),
     limits: PageLimits,
     pool: Option<(&dyn Pool, usize)>,
-) -> Vec<EncodedRange> {
-    let spent = &Spent::default();
-    // Growing by doubling would touch three times the memory.
-    let reserved_bytes = if pool.is_some() { 0 } else { limits.part_bytes + 2 * VALUE_BYTES_MAX };
-    // Evicted nodes are not freed while the table is pinned, so each range has a pin of its own.
-    let encode_range = |top| {
-        encode_range(Source { nodes: table.pin().nodes(), earlier }, top, limits, spent, reserved_bytes)
+    write: impl FnMut(&Stretch) -> io::Result<()> + Send,
+) -> io::Result<()> {
+    let threads = pool.map_or(1, |(_, threads)| threads);
+    let ranges = if pool.is_some() { threads * RANGES_PER_THREAD } else { 1 };
+    let ranges = cut(Source { nodes: table.pin().nodes(), earlier }, root, ranges);
+    let (spent, next) = (&Spent::default(), AtomicUsize::new(0));
+    let writer = InOrder::new(threads * WAITING_PER_THREAD, write);
+    let take_ranges = || {
+        writer.produce(|mut stretch| {
+            let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+            for (range, (top, above)) in taken.map_while(|range| Some((range, ranges.get(range)?))) {
+                let mut pending = Vec::from_iter(above.iter().rev().copied().chain([Visit::Enter(*top)]));
+                while !pending.is_empty() {
+                    // Evicted nodes are not freed while the table is pinned, so no pin waits for the disk.
+                    let pin = table.pin();
+                    let source = Source { nodes: pin.nodes(), earlier };
+                    encode_stretch(source, &mut pending, limits, spent, &mut stretch);
+                    drop(pin);
+                    stretch = writer.hand_in(range, stretch, pending.is_empty())?;
+                }
+            }
+            Some(())
+        })
     };
-    let Some((pool, threads)) = pool else { return vec![encode_range(root)] };
-
-    let cut = cut(Source { nodes: table.pin().nodes(), earlier }, root, threads * RANGES_PER_THREAD);
-    let next = &AtomicUsize::new(0);
-    let mut shares = Vec::from_iter((0..threads).map(|_| Vec::new()));
-    let tasks = shares.iter_mut().map(|share| {
-        let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
-        let tops = taken.map_while(|index| Some((index, cut.get(index)?.0)));
-        Box::new(move || share.extend(tops.map(|(index, top)| (index, encode_range(top)))))
-            as Box<dyn FnOnce() + Send>
-    });
-    pool.run_all(tasks.collect());
-    let mut ranges = Vec::from_iter(shares.into_iter().flatten());
-    ranges.sort_unstable_by_key(|(index, _)| *index);
-    let with_branches = |((_, mut range), (_, above)): ((usize, EncodedRange), (NodeId, Vec<_>))| {
-        range.items.extend(above.into_iter().map(|(node, position)| Item::Branch(node, position)));
-        range
-    };
-    ranges.into_iter().zip(cut).map(with_branches).collect()
+    match pool {
+        Some((pool, _)) => pool.run_all((0..threads).map(|_| Box::new(&take_ranges) as _).collect()),
+        None => take_ranges(),
+    }
+    writer.finish()
 }
 
 /// Cuts the unsaved top of a trie off. It returns the subtrees below that in order, each with the branches that end with it.
 /// Only unsaved nodes are sure to stay in memory, so it opens no others.
-fn cut(source: Source, root: NodeId, unsaved_subtrees: usize) -> Vec<(NodeId, Vec<(Node, Position)>)> {
+fn cut(source: Source, root: NodeId, unsaved_subtrees: usize) -> Vec<(NodeId, Vec<Visit>)> {
     let branch = |id| match source.nodes.body(id) {
         Body::Branch(branch) if !source.node(id).is_saved => Some(branch),
         _ => None,
@@ -174,24 +208,26 @@ fn cut(source: Source, root: NodeId, unsaved_subtrees: usize) -> Vec<(NodeId, Ve
                 subtrees.push((id, above));
                 continue;
             };
-            above.insert(0, (source.node(id), branch.position));
+            above.insert(0, Visit::Leave(id, branch.position));
             subtrees.extend([(branch.children[0], Vec::new()), (branch.children[1], above)]);
         }
     }
     subtrees
 }
 
-fn encode_range(
+/// Goes on with a walk. It pauses only below unsaved branches, since those alone keep their children once the pin has ended.
+fn encode_stretch(
     source: Source,
-    top: NodeId,
+    pending: &mut Vec<Visit>,
     limits: PageLimits,
     spent: &Spent,
-    reserved_bytes: usize,
-) -> EncodedRange {
-    let mut walk = RangeEncoder {
+    stretch: &mut Stretch,
+) {
+    stretch.clear();
+    let mut walk = StretchEncoder {
         limits,
         spent,
-        range: EncodedRange::default(),
+        stretch,
         leaves: Vec::new(),
         complete_pages: 0,
         written_pages: 0,
@@ -199,13 +235,14 @@ fn encode_range(
         counted_items: 0,
         is_full: spent.is_full(limits),
     };
-    walk.range.bytes.reserve(reserved_bytes);
-    let mut pending = vec![Visit::Enter(top)];
-    while let Some(visit) = pending.pop() {
+    let mut saved_branches = 0;
+    while let Some(visit) = pending.pop_if(|_| saved_branches > 0 || !walk.should_pause()) {
         let id = match visit {
             Visit::Enter(id) => id,
             Visit::Leave(id, position) => {
-                walk.add_branch(source.node(id), position);
+                let node = source.node(id);
+                saved_branches -= usize::from(node.is_saved);
+                walk.add_branch(node, position);
                 continue;
             }
         };
@@ -219,20 +256,20 @@ fn encode_range(
                 let [left, right] = branch.children;
                 branch.children.into_iter().for_each(|child| source.nodes.prefetch_with_place(child));
                 pending.extend([Visit::Leave(id, branch.position), Visit::Enter(right), Visit::Enter(left)]);
+                saved_branches += usize::from(node.is_saved);
             }
             (Body::Leaf(leaf), _) => walk.add_leaf(node, leaf),
             _ => unreachable!("a node that is stored nowhere stays in memory"),
         }
     }
-    walk.complete_pages = walk.range.pages.len();
+    walk.complete_pages = walk.stretch.pages.len();
     walk.write_complete_pages();
-    walk.range
 }
 
-struct RangeEncoder<'a> {
+struct StretchEncoder<'a> {
     limits: PageLimits,
     spent: &'a Spent,
-    range: EncodedRange,
+    stretch: &'a mut Stretch,
     leaves: Vec<Leaf<'a>>,
     /// So many of the first pages can take in no more leaves, and so many of those have been written.
     complete_pages: usize,
@@ -242,21 +279,28 @@ struct RangeEncoder<'a> {
     is_full: bool,
 }
 
-impl<'a> RangeEncoder<'a> {
+impl<'a> StretchEncoder<'a> {
+    /// Whether it is long enough, and ending it would keep no buckets from sharing a page.
+    #[inline]
+    fn should_pause(&self) -> bool {
+        let Stretch { items, pages, bytes, .. } = &*self.stretch;
+        (bytes.len() >= STRETCH_BYTES || items.len() >= STRETCH_ITEMS) && self.complete_pages == pages.len()
+    }
+
     /// Adds an item that is no page.
     #[inline]
     fn add(&mut self, item: Item) {
-        self.range.items.push(item);
-        self.complete_pages = self.range.pages.len();
+        self.stretch.items.push(item);
+        self.complete_pages = self.stretch.pages.len();
     }
 
     fn add_leaf(&mut self, node: Node, leaf: Leaf<'a>) {
         let (index, bytes) = (self.leaves.len() as u32, leaf.bytes().len());
         leaf.prefetch();
         self.leaves.push(leaf);
-        self.range.items.push(Item::Page(node, self.range.pages.len() as u32));
+        self.stretch.items.push(Item::Page(node, self.stretch.pages.len() as u32));
         let (memory_bytes, is_saved) = (bytes as u32, node.is_saved);
-        self.range.pages.push(Page {
+        self.stretch.pages.push(Page {
             leaves: index..index + 1,
             memory_bytes,
             is_saved,
@@ -264,7 +308,7 @@ impl<'a> RangeEncoder<'a> {
             key: 0..0,
         });
         if bytes > self.limits.page_bytes {
-            self.complete_pages = self.range.pages.len();
+            self.complete_pages = self.stretch.pages.len();
         }
         self.unwritten_bytes += bytes;
         if self.unwritten_bytes >= BATCH_BYTES {
@@ -274,7 +318,7 @@ impl<'a> RangeEncoder<'a> {
 
     /// Adds a branch above the last two items, or makes one page of all three.
     fn add_branch(&mut self, node: Node, position: Position) {
-        let EncodedRange { items, pages, inner, .. } = &mut self.range;
+        let Stretch { items, pages, inner, .. } = &mut *self.stretch;
         if let [.., Item::Page(left_top, index), Item::Page(right_top, _)] = items[..]
             && let [.., left, right] = &mut pages[self.complete_pages..]
             && (left.memory_bytes + right.memory_bytes) as usize <= self.limits.page_bytes
@@ -293,7 +337,7 @@ impl<'a> RangeEncoder<'a> {
     }
 
     fn write_complete_pages(&mut self) {
-        let (EncodedRange { items, pages, bytes, keys, .. }, mut unsaved_bytes) = (&mut self.range, 0);
+        let (Stretch { items, pages, bytes, keys, .. }, mut unsaved_bytes) = (&mut *self.stretch, 0);
         for page in &mut pages[self.written_pages..self.complete_pages] {
             let leaves = &self.leaves[page.leaves.start as usize..page.leaves.end as usize];
             let (start, key_start) = (bytes.len(), keys.len() as u32);

@@ -6,12 +6,12 @@ use std::{fmt, io};
 use tess_crypto::Hash;
 use tess_disk::Disk;
 
-use super::encoder::{self, Indexing, Saved};
+use super::encoder::{Encoder, Indexing, Saved};
 use super::ending::{Ended, Ending};
 use super::pages::{self, Earlier, PageLimits};
-use super::place::{Place, Stream};
+use super::place::Place;
 use super::repair::RepairRecord;
-use super::segments::Segments;
+use super::segments::{Appender, Segments};
 use super::space::free_bytes;
 use crate::Pool;
 use crate::slots::{NodeId, Table};
@@ -68,19 +68,20 @@ impl Checkpoint {
             let hash = table.pin().nodes().hash(*root);
             let mut place = table.pin().nodes().stored(*root).and_then(|stored| stored.place());
             if place.is_none() && limits.part_bytes > 0 {
-                let pages = pages::encode(&table, (*root, &earlier), limits, pool);
-                let encoded = encoder::encode(pages, &segments, indexing);
-                for (stream, pieces) in Stream::BOTH.into_iter().zip(encoded.appends) {
-                    segments.append(&*disk, stream, &pieces)?;
-                    limits.part_bytes = limits.part_bytes.saturating_sub(pieces.iter().map(Vec::len).sum());
-                }
+                let (index, bytes_before) =
+                    (segments.index.clone(), segments.appended_bytes.iter().sum::<u64>());
+                let mut encoder = Encoder::new(Appender::new(&mut segments, &*disk), &index, indexing);
+                pages::encode(&table, (*root, &earlier), limits, pool, |stretch| encoder.add(stretch))?;
+                let (of_root, root_place) = encoder.finish()?;
+                let bytes = segments.appended_bytes.iter().sum::<u64>() - bytes_before;
+                limits.part_bytes = limits.part_bytes.saturating_sub(bytes as usize);
                 // Roots may share unsaved nodes.
                 if places.len() + 1 < roots.len() {
-                    earlier.extend(encoded.saved.tops.iter().map(|(id, place)| (*id, Some(*place))));
-                    earlier.extend(encoded.saved.inner.iter().map(|id| (*id, None)));
+                    earlier.extend(of_root.tops.iter().map(|(id, place)| (*id, Some(*place))));
+                    earlier.extend(of_root.inner.iter().map(|id| (*id, None)));
                 }
-                place = encoded.root;
-                saved.extend(encoded.saved);
+                place = root_place;
+                saved.extend(of_root);
             }
             let Some(place) = place else { break };
             places.push((hash, place));

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tess_disk::MemoryDisk;
 use tess_state::{Progress, Reader};
 
-use crate::hooked::hooked;
+use crate::hooked::{hooked, hooked_writes};
 use crate::model::*;
 
 #[test]
@@ -175,6 +175,77 @@ fn a_reader_keeps_what_it_has_found_though_all_is_evicted_during_each_of_its_rea
     }
 
     assert!(state.lock().unwrap().records_waited_for() > 30_000, "too little was evicted");
+}
+
+/// Few rows have changed, so the walk passes through many saved branches, which the owner may evict whenever it pauses.
+#[test]
+fn a_checkpoint_is_written_in_small_stretches_between_which_the_whole_cache_may_turn_over() {
+    const BUDGET: usize = 6 << 20;
+    let key = |row: u32| (row % 12_000).to_be_bytes().to_vec();
+    let mut model = Model::from_iter((0..12_000).map(|row| (key(row), vec![row as u8; 1_100])));
+    let (disk, owner) = (disk_with(&model), Arc::new(Mutex::new(None::<Keeper>)));
+    let writes = Arc::new(Mutex::new(Vec::new()));
+    let turn_the_cache_over = {
+        let (owner, writes) = (Arc::downgrade(&owner), writes.clone());
+        move |bytes| {
+            let (owner, mut writes) = (owner.upgrade().unwrap(), writes.lock().unwrap());
+            let (state, first) = (&mut *owner.lock().unwrap(), writes.len() as u32 * 5_000);
+            let state = state.as_mut().unwrap();
+            (first..first + 12_000).for_each(|row| assert!(state.get(&key(row)).is_some()));
+            writes.push((bytes, state.cache_bytes()));
+        }
+    };
+    let mut state = Keeper::open(hooked_writes(disk.clone(), turn_the_cache_over), BUDGET).unwrap().0;
+    for row in (0..12_000).step_by(11) {
+        model.insert(key(row), vec![!row as u8; 1_100]);
+        state.put(&key(row), &model[&key(row)]);
+    }
+    state.commit(2).unwrap();
+    state.release(1);
+    let mut progress = Progress::More(begin_saving(&mut state, 2));
+    *owner.lock().unwrap() = Some(state);
+
+    while let Progress::More(part) = progress {
+        let written = part.write().unwrap();
+        progress = owner.lock().unwrap().as_mut().unwrap().checkpointed(written).unwrap();
+    }
+
+    let writes = writes.lock().unwrap();
+    assert!(writes.len() > 5, "{writes:?}");
+    assert!(writes.iter().all(|(bytes, cached)| *bytes <= 256 << 10 && *cached <= BUDGET), "{writes:?}");
+    assert_holds(&mut open(&disk, BUDGET).0, 2, &model);
+}
+
+#[test]
+fn within_the_budget_leaves_are_moved_only_for_memory_that_has_lain_vacant_for_long() {
+    let (mut state, key) = (open(&MemoryDisk::new(), 1 << 30).0, u32::to_be_bytes);
+    let mut height = 0;
+    let mut commit = |state: &mut Keeper, blocks: u64| {
+        for _ in 0..blocks {
+            height += 1;
+            state.commit(height).unwrap();
+            state.release(height - 1);
+        }
+    };
+    // The rows that come and go lie below the one that stays.
+    let churn = |state: &mut Keeper| (0..4_000).for_each(|row| state.put(&key(row), &[0; 4_000]));
+    churn(&mut state);
+    state.put(&key(u32::MAX), &[1; 4_000]);
+    let address = |state: &mut Keeper| state.get(&key(u32::MAX)).unwrap().as_ptr();
+    let first_address = address(&mut state);
+
+    for _ in 0..9 {
+        commit(&mut state, 100);
+        state.delete_range(&key(0), &key(4_000));
+        commit(&mut state, 100);
+        churn(&mut state);
+    }
+    commit(&mut state, 1);
+    assert_eq!(address(&mut state), first_address);
+    state.delete_range(&key(0), &key(4_000));
+    commit(&mut state, 1_030);
+
+    assert_ne!(address(&mut state), first_address);
 }
 
 #[test]
