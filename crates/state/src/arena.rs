@@ -5,17 +5,17 @@
 //! is held by the newest version. So a write touches no node but those on its path, and forks share no count.
 
 use std::collections::VecDeque;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use tess_crypto::Hash;
 
-use crate::VersionNumber;
 use crate::eviction::{Evictable, Queues, Ticket};
 use crate::fork::WriterId;
 use crate::leaf::Leaf;
 use crate::slots::{Body, Branch, Content, NODE_BYTES, NodeId, Slots, Stamp};
 use crate::store::{Place, Saved, Segments, Stored};
 use crate::trimming::Trimming;
+use crate::{Entry, VersionNumber};
 
 /// A write takes a path's worth of vacant nodes at once, so they are asked for further ahead than that.
 const VACANT_LOOKAHEAD: usize = 24;
@@ -134,7 +134,20 @@ impl Arena {
     pub(crate) fn add_fresh(&mut self, content: Content, original: Option<NodeId>) -> NodeId {
         let id = self.take_slot();
         self.slots.store(id, content);
-        self.slots.set_stamp(id, Some(Stamp { writer: self.writer, original: original.unwrap_or(id) }));
+        self.stamp(id, original.unwrap_or(id))
+    }
+
+    /// Adds a copy of the bucket `old` to the working copy, in which `entry` takes the place of some bytes of entries.
+    #[inline(always)]
+    pub(crate) fn add_spliced(&mut self, old: NodeId, replaced: Range<usize>, entry: Entry) -> NodeId {
+        let id = self.take_slot();
+        self.slots.store_spliced(id, old, replaced, entry);
+        self.stamp(id, id)
+    }
+
+    #[inline(always)]
+    fn stamp(&mut self, id: NodeId, original: NodeId) -> NodeId {
+        self.slots.set_stamp(id, Some(Stamp { writer: self.writer, original }));
         self.fresh.push(id);
         id
     }
@@ -170,6 +183,11 @@ impl Arena {
     /// Lets the other writers have this one's vacant slots and blocks.
     pub(crate) fn return_vacant(&mut self) {
         self.slots.return_vacant(&mut self.vacant);
+    }
+
+    /// The memory of those.
+    pub(crate) fn vacant_bytes(&self) -> usize {
+        self.vacant.len() * NODE_BYTES + self.slots.vacant_block_bytes()
     }
 
     /// Gives a new node its one holder, and returns its size, which the owner must [count](Self::count_added).

@@ -54,8 +54,7 @@ impl Trie {
         let length = before.len() + entry_bytes(entry) + after.len();
         let shrunk = length < run.len();
         let new = if length <= BUCKET_BYTES_MAX {
-            let leaf = OwnedLeaf::spliced(before, entry, after);
-            let new = self.add_leaf(leaf);
+            let new = self.nodes.add_spliced(id, offset..run.len() - after.len(), entry);
             self.nodes.slots.nodes().mark(new, self.nodes.slots.mark_of_successor(id, self.nodes.newest));
             new
         } else {

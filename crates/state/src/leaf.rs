@@ -62,15 +62,6 @@ impl OwnedLeaf {
         Self::fill(length, |bytes| runs.iter().for_each(|run| bytes.extend_from_slice(run)))
     }
 
-    /// A bucket of `entry` between two encoded runs.
-    pub(crate) fn spliced(before: &[u8], entry: Entry, after: &[u8]) -> Self {
-        Self::fill(before.len() + entry_bytes(entry) + after.len(), |bytes| {
-            bytes.extend_from_slice(before);
-            encode(entry, bytes);
-            bytes.extend_from_slice(after);
-        })
-    }
-
     fn fill(length: usize, write: impl FnOnce(&mut Vec<u8>)) -> Self {
         let padded = hashing::padded(HEADER_BYTES + length);
         let mut bytes = Vec::with_capacity(padded);
@@ -162,6 +153,21 @@ impl<'a> Leaf<'a> {
         (found.len() == key.len() && shared_bytes(found, key) == key.len()).then_some(value)
     }
 
+    /// Shows the parts of a bucket in which `entry` takes the place of some bytes of this one's entries, and its padded length.
+    #[inline(always)]
+    pub(crate) fn splice<T>(
+        self,
+        replaced: Range<usize>,
+        (key, value): Entry,
+        show: impl FnOnce([&[u8]; 6], usize) -> T,
+    ) -> T {
+        let run = self.run().expect("it is a bucket");
+        let length = run.len() - replaced.len() + entry_bytes((key, value));
+        let (header, entry_header) = ((length as u16).to_le_bytes(), entry_header((key, value)));
+        let parts = [&header, &run[..replaced.start], &entry_header, key, value, &run[replaced.end..]];
+        show(parts, hashing::padded(HEADER_BYTES + length))
+    }
+
     /// Of a sealed blob.
     pub(crate) fn value_hash(self) -> Hash {
         Hash(std::array::from_fn(|index| self.0[VALUE_HASH][index]))
@@ -208,9 +214,13 @@ impl<'a> LeafMut<'a> {
     }
 }
 
+#[inline]
+fn entry_header((key, value): Entry) -> [u8; ENTRY_HEADER_BYTES] {
+    (key.len() as u32 | (value.len() as u32) << u16::BITS).to_le_bytes()
+}
+
 fn encode((key, value): Entry, bytes: &mut Vec<u8>) {
-    bytes.extend_from_slice(&(key.len() as u16).to_le_bytes());
-    bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
+    bytes.extend_from_slice(&entry_header((key, value)));
     bytes.extend_from_slice(key);
     bytes.extend_from_slice(value);
 }

@@ -80,7 +80,7 @@ impl State {
         self.trie.nodes.finish_sealing(&mut self.trie.top_sealing);
         let bytes = own_bytes + dealt.iter().sum::<usize>();
         self.trie.nodes.count_added(bytes);
-        self.committed_bytes = bytes as u64;
+        self.trie.nodes.trimming.committed_bytes = bytes;
         self.unfreed.allowed_bytes = (bytes >= LULL_BYTES).then_some(FREED_BYTES_MIN.max(bytes / 2 * 3));
         // Only forks leave nodes over.
         if self.forks.wave == 0 {

@@ -10,38 +10,45 @@ use crate::slots::NodeId;
 /// Vacant memory up to this fraction of what is in use, or up to so many bytes, is not worth a lap.
 const SLACK_DIVISOR: usize = 32;
 const SLACK_BYTES_MIN: usize = 256 << 10;
-/// Within the budget, memory is kept if it has been needed in the last one or two periods of so many versions. Pins and
-/// checkpoints make the need rise and fall, and a page that has been given back costs a fault.
+/// Within the budget, memory is kept until it has lain vacant for a whole period of so many versions. Pins and checkpoints make the
+/// need rise and fall, and a page that has been given back costs a fault.
 const PERIOD_VERSIONS: u64 = 512;
 /// A step of a lap passes so many slots, and one more for so many bytes that have been freed since the last.
 const STEP_SLOTS: usize = 4096;
 const BYTES_PER_SLOT: usize = 8;
-/// A writer uses what it has just freed again, which is in its cache. After so much it takes the lowest vacant memory instead.
-const KEPT_BYTES_MAX: usize = 64 << 10;
+/// The owner uses what it has freed again, which spares it the table's accounts. It keeps enough for two blocks like the last, within
+/// the slack, or else so much. Beyond that it puts all back, and takes the lowest vacant memory instead.
+const KEPT_BYTES_MIN: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Trimming {
     /// The next slot of the lap that is under way.
     hand: Option<NodeId>,
-    /// What has been freed since the owner last put its vacant memory back, since the last step, and since the last lap.
-    kept_bytes: usize,
+    /// The size of the nodes that the last commit made.
+    pub(crate) committed_bytes: usize,
+    /// What has been freed since the owner last counted its vacant memory, since the last step, and since the last lap.
+    uncounted_bytes: usize,
     unstepped_bytes: usize,
     unlapped_bytes: usize,
-    /// The number of this period, and the most memory in use in it and in the one before.
+    /// The number of this period, and whether the surplus has been worth a lap throughout it.
     period: u64,
-    peak_bytes: [usize; 2],
+    has_lain_vacant: bool,
 }
 
 impl Arena {
     /// For the owner. `bytes` may include what readers can still have.
     #[inline]
     pub(crate) fn note_freed(&mut self, bytes: usize) {
-        self.trimming.kept_bytes += bytes;
-        if self.trimming.kept_bytes >= KEPT_BYTES_MAX {
-            let bytes = std::mem::take(&mut self.trimming.kept_bytes);
+        self.trimming.uncounted_bytes += bytes;
+        if self.trimming.uncounted_bytes >= KEPT_BYTES_MIN {
+            let bytes = std::mem::take(&mut self.trimming.uncounted_bytes);
             self.trimming.unstepped_bytes += bytes;
             self.trimming.unlapped_bytes += bytes;
-            self.return_vacant();
+            let kept_bytes_max =
+                (2 * self.trimming.committed_bytes).min(self.resident_bytes() / SLACK_DIVISOR);
+            if self.vacant_bytes() >= kept_bytes_max {
+                self.return_vacant();
+            }
         }
     }
 
@@ -72,17 +79,16 @@ impl Arena {
 
     fn is_lap_due(&mut self) -> bool {
         let (used_bytes, period) = (self.resident_bytes() + self.index_bytes, self.newest / PERIOD_VERSIONS);
-        let Trimming { peak_bytes, unlapped_bytes, period: last_period, .. } = &mut self.trimming;
-        if std::mem::replace(last_period, period) != period {
-            (*peak_bytes, *unlapped_bytes) = ([0, peak_bytes[0]], usize::MAX / 2);
-        }
-        peak_bytes[0] = peak_bytes[0].max(used_bytes);
-        let kept_bytes =
-            peak_bytes[0].max(peak_bytes[1]).min(self.budget_bytes.saturating_add(self.write_buffer_bytes));
         let slack_bytes = (used_bytes / SLACK_DIVISOR).max(SLACK_BYTES_MIN);
+        let surplus_bytes = self.slots.surplus_bytes().saturating_sub(slack_bytes);
+        let Trimming { has_lain_vacant, unlapped_bytes, period: last_period, .. } = &mut self.trimming;
+        *has_lain_vacant &= surplus_bytes > 0;
+        if std::mem::replace(last_period, period) != period && std::mem::replace(has_lain_vacant, true) {
+            return true;
+        }
+        let room_bytes = self.budget_bytes.saturating_add(self.write_buffer_bytes).saturating_sub(used_bytes);
         // Slots cannot be moved, so a lap may leave a surplus. The next is then worthwhile only once more has been freed.
-        *unlapped_bytes >= slack_bytes
-            && self.slots.surplus_bytes() > slack_bytes + kept_bytes.saturating_sub(used_bytes)
+        *unlapped_bytes >= slack_bytes && surplus_bytes > room_bytes
     }
 
     /// Gives back all memory that no node or reader has.

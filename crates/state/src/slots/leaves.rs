@@ -5,8 +5,9 @@
 //! use keep all of its pages. Here those can be [moved](crate::trimming) to the array's start. See journal/memory-by-size.md.
 
 use std::alloc::{self, Layout};
-use std::ptr;
+use std::mem::MaybeUninit;
 use std::sync::Mutex;
+use std::{ptr, slice};
 
 use prefetch_index::prefetch_index;
 
@@ -292,26 +293,46 @@ impl VacantBlocks {
 
     #[inline]
     fn copy(&mut self, slabs: &Mutex<Slabs>, bytes: &[u8]) -> *mut [u8] {
-        let size = size_of_leaf(bytes.len()).expect("the leaf fits a slab");
+        self.join(slabs, [bytes], bytes.len())
+    }
+
+    /// Makes a leaf of `length` bytes from its parts, and less than a cache line of zeros after them.
+    #[inline(always)]
+    pub(super) fn join<const N: usize>(
+        &mut self,
+        slabs: &Mutex<Slabs>,
+        parts: [&[u8]; N],
+        length: usize,
+    ) -> *mut [u8] {
+        let size = size_of_leaf(length).expect("the leaf fits a slab");
         let vacant = &mut self.0[size];
         if vacant.is_empty() {
             lock(slabs).take(size, vacant);
         }
-        let block = ptr::with_exposed_provenance_mut::<u8>(vacant.pop().expect("the slabs have given some"));
-        // SAFETY: a block of this size has room for the bytes, and only this writer has a vacant one.
-        unsafe {
-            block.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
-            if let Some(next) = vacant.last() {
-                let next = ptr::with_exposed_provenance::<std::mem::MaybeUninit<u8>>(*next);
-                let next = std::slice::from_raw_parts(next, bytes.len().min(BUCKET_BYTES));
-                (0..next.len()).step_by(BLOCK_BYTES).for_each(|line| prefetch_index(next, line));
-            }
+        let block = |address| ptr::with_exposed_provenance_mut::<MaybeUninit<u8>>(address);
+        let start = block(vacant.pop().expect("the slabs have given some"));
+        // SAFETY: a block of this size has so many bytes, and only this writer has a vacant one.
+        let (leaf, next) = unsafe {
+            let next =
+                vacant.last().map(|next| slice::from_raw_parts(block(*next), length.min(BUCKET_BYTES)));
+            (slice::from_raw_parts_mut(start, length), next.unwrap_or_default())
+        };
+        let padding = length - parts.iter().map(|part| part.len()).sum::<usize>();
+        if padding > 0 {
+            assert!(padding < BLOCK_BYTES);
+            leaf[length - BLOCK_BYTES..].fill(MaybeUninit::new(0));
         }
-        ptr::slice_from_raw_parts_mut(block, bytes.len())
+        let mut written = 0;
+        for part in parts {
+            leaf[written..][..part.len()].write_copy_of_slice(part);
+            written += part.len();
+        }
+        (0..next.len()).step_by(BLOCK_BYTES).for_each(|line| prefetch_index(next, line));
+        ptr::slice_from_raw_parts_mut(start.cast(), length)
     }
 
     /// # Safety
-    /// The leaf must have come from [`Self::keep`] with the same slabs, and nobody may have it any more.
+    /// The leaf must have come from [`Self::keep`] or [`Self::join`] with the same slabs, and nobody may have it any more.
     #[inline]
     pub(super) unsafe fn free(&mut self, leaf: *mut [u8]) {
         match size_of_leaf(leaf.len()) {
@@ -319,6 +340,10 @@ impl VacantBlocks {
             // SAFETY: it came from `Box::into_raw`.
             None => drop(unsafe { Box::from_raw(leaf) }),
         }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.0.iter().enumerate().map(|(size, vacant)| vacant.len() * block_bytes(size)).sum()
     }
 
     /// Lets any writer take them.

@@ -1,6 +1,7 @@
 //! What the owner of a table, or a thread that it lends work to, does with slots. The rules that it cites are in [`super`].
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
@@ -18,7 +19,7 @@ use crate::eviction::Mark;
 use crate::fork::WriterId;
 use crate::leaf::LeafMut;
 use crate::store::{Place, Stored, TwigRange};
-use crate::{VersionNumber, lock};
+use crate::{Entry, VersionNumber, lock};
 
 /// A writer takes about so many vacant slots at a time.
 const TAKEN_NODES: usize = 512;
@@ -121,6 +122,11 @@ impl Slots {
         vacant.drain(..).for_each(|id| shared.put_back(id.index()));
     }
 
+    /// The memory of this writer's vacant blocks.
+    pub(crate) fn vacant_block_bytes(&self) -> usize {
+        self.blocks.bytes()
+    }
+
     /// The memory of the vacant slots and blocks that no writer has.
     pub(crate) fn surplus_bytes(&self) -> usize {
         lock(&self.table.vacant).surplus() * NODE_BYTES + lock(&self.table.leaves).surplus_bytes()
@@ -217,6 +223,15 @@ impl Slots {
             }
         };
         self.slot(id).store(shape, link);
+    }
+
+    /// Fills a vacant slot with a copy of the bucket `old`, in which `entry` takes the place of some bytes of entries.
+    #[inline(always)]
+    pub(crate) fn store_spliced(&mut self, id: NodeId, old: NodeId, replaced: Range<usize>, entry: Entry) {
+        let Body::Leaf(old) = self.table.slot(old).body() else { unreachable!("the bucket is in memory") };
+        let bytes =
+            old.splice(replaced, entry, |parts, length| self.blocks.join(&self.table.leaves, parts, length));
+        self.slot(id).store(LEAF | bytes.len() as u32, bytes.expose_provenance() as u64);
     }
 
     /// Fills a vacant slot with a node that is on disk, or missing.
