@@ -7,7 +7,6 @@
 
 mod addresses;
 mod admin;
-mod allocator;
 mod api;
 mod clock;
 mod config;
@@ -41,7 +40,6 @@ pub use key_folder::{IdentityFile, KeyFolder};
 pub use link::{Handshaker, Stream};
 pub use tess_replica::KeyStore;
 // For the fuzzer.
-pub use allocator::tune_allocator;
 pub use control::{Conditions, ControlMessage, Lie, Sabotage};
 #[doc(hidden)]
 pub use link::{frames::FrameDecoder, handshake::read_hello};

@@ -18,7 +18,7 @@ use tess_protocol::*;
 
 /// With the system allocator, a fifth of the time went to it.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 const SUBNET: SubnetId = SubnetId(0);
 const TENANT: TenantId = TenantId(1);

@@ -25,7 +25,7 @@ use crate::output::{Exit, Output};
 
 /// A tenth less CPU under load than the system's, for more memory: see `journal/shell.md`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 const AFTER_HELP: &str = "\
 From nothing to a certified reply:
@@ -186,7 +186,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    tess_node::tune_allocator();
+    tess_allocator::tune_allocator();
     let Cli { command, globals } = Cli::parse();
     let globals = Globals::from(globals);
     run(command, &globals).unwrap_or_else(|error| globals.output().error(&error)).into()

@@ -26,7 +26,7 @@ use tess_routing::StreamHead;
 use tess_state::{State, Version};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 /// About how many versions a node holds at a time.
 const VERSIONS_HELD: usize = 4;

@@ -18,7 +18,7 @@ use tess_client::Upstream;
 use tess_cluster::{Cores, Pace};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 /// For `--warm`.
 const WARM_UP: Duration = Duration::from_secs(20);

@@ -8,7 +8,7 @@ use gatehouse_drills::{Choices, Drill, Form, Name};
 use gatehouse_onsale::Progress;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 /// Runs a long scenario on real nodes. Exits with 1 if a figure misses its limit.
 #[derive(Parser)]

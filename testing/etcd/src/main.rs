@@ -10,7 +10,7 @@ use gatehouse_peers::{Cores, Load, MEMBERS, Search, Step, subnet};
 use serde_json::json;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 /// Where the searches begin, for each of the members' cores. This changes only how long they take.
 const ETCD_CALLS_PER_S_A_CORE: u32 = 500;

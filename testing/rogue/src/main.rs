@@ -2,7 +2,7 @@ use clap::Parser;
 use tess_rogue::{Rogue, RogueGateway};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 /// A node that can lie, lose power and fail to sync. For tests only.
 #[derive(Parser)]
@@ -14,7 +14,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
-    tess_node::tune_allocator();
+    tess_allocator::tune_allocator();
     match Command::parse() {
         Command::Node(args) => tess_node::run_build(&args, &Rogue::default()),
         Command::Gateway(args) => tess_gateway::run_intercepted(&args, RogueGateway::default()),

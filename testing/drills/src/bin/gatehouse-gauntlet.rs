@@ -8,7 +8,7 @@ use gatehouse_drills::{Choices, Drill, Form, Trial};
 use gatehouse_onsale::Progress;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 /// Plays odd on-sales under hard faults, and holds each record to the promises. Exits with 1 if any trial fails.
 #[derive(Parser)]

@@ -20,7 +20,7 @@ use tess_protocol::manager::{Create, Quotas, Tenant};
 use tess_protocol::{CellId, NodeId, NodeIndex, SubnetId, TenantId, Verdict, encode};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tess_allocator::Allocator = tess_allocator::Allocator;
 
 const NODE: NodeId = NodeId { subnet: SubnetId(0), index: NodeIndex(0) };
 const TENANT: TenantId = TenantId(7);

@@ -5,14 +5,13 @@ use mimalloc::sys::{
     mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_remap_threshold,
 };
 
-/// A larger block goes back to the system as soon as it is freed. By default that is 32 MiB, which each part of a
-/// checkpoint passes. See journal/one-show.md.
+/// A larger block goes back to the system as soon as it is freed. By default that is 32 MiB. See journal/one-show.md.
 const KEPT_BLOCK_KIB_MAX: i32 = 256 << 10;
 /// Freed memory goes back in steps of this size. By default it goes in whole huge pages, so a few small blocks that come to lie
 /// among a checkpoint's buffers keep all of those, and more with each checkpoint. See journal/slow-subnet.md.
 const PURGE_STEP_KIB: i32 = 64;
 
-/// Call it first in a program whose allocator is mimalloc.
+/// Call it first in a node's program.
 pub fn tune_allocator() {
     mimalloc::option_set(mi_option_arena_purge_immediate_size, KEPT_BLOCK_KIB_MAX.into());
     mimalloc::option_set(mi_option_remap_threshold, KEPT_BLOCK_KIB_MAX.into());
@@ -38,7 +37,6 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    #[allow(unsafe_code)]
     fn a_freed_buffer_goes_back_though_its_neighbours_are_in_use() {
         super::tune_allocator();
         let layout = Layout::from_size_align(768 << 10, rustix::param::page_size()).unwrap();
