@@ -43,6 +43,13 @@ impl Position {
         usize::from(nine_bits(key, self.byte()) & self.mask() != 0)
     }
 
+    /// The same for a key that begins with these eight bytes, if the bit is among them.
+    #[inline]
+    pub(crate) fn side_in_word(self, word: u64) -> usize {
+        let byte = word.rotate_left(8 * (self.byte() as u32 + 1)) as u8;
+        usize::from((0x100 | u16::from(byte)) & self.mask() != 0)
+    }
+
     pub(crate) fn byte(self) -> usize {
         usize::from(self.0 / 16)
     }

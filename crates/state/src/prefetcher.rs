@@ -10,78 +10,101 @@ use crate::slots::{Body, Branch, NodeId, Nodes};
 pub const PREFETCHED_KEYS: usize = 32;
 /// Nobody pays for a guess, and a cell can make a path two thousand levels deep. Ordinary paths are shorter than this.
 const LEVELS_MAX: usize = 40;
-/// Keys go down as one for as long as they agree within their first so many bytes.
-const HEAD_BYTES: usize = size_of::<u64>();
+/// Neighbours in the list go down as one, for as long as branches are within so many of their first bytes, if those are the same.
+const HEAD_BYTES: usize = 7;
 
 /// Keys that are about to be read or written.
 #[derive(Default)]
 pub struct PathPrefetcher {
     /// The keys, end to end.
     bytes: Vec<u8>,
-    /// Each key's first bytes as a number, and its place.
-    keys: Vec<(u64, Range<usize>)>,
-    /// Those at the level that is being read, and those at the next.
-    walkers: Vec<Walker>,
-    deeper: Vec<Walker>,
+    /// Where each is.
+    keys: Vec<Range<usize>>,
+    /// Those that are still within their heads.
+    groups: Vec<Group>,
+    /// The others, each with the node that it has reached.
+    singles: Vec<(NodeId, Range<usize>)>,
 }
 
-/// Takes the keys `first..end` of [`PathPrefetcher::keys`] down as one.
+/// The keys `first..end` of [`PathPrefetcher::keys`], which have one head.
 #[derive(Clone, Copy)]
-struct Walker {
-    at: NodeId,
+struct Group {
+    /// Those bytes, and then zeros.
+    head: u64,
     first: u32,
     end: u32,
+    at: NodeId,
 }
 
 impl PathPrefetcher {
     /// Adds a key, given in parts.
     #[inline]
     pub fn expect<const PARTS: usize>(&mut self, parts: [&[u8]; PARTS]) {
-        let start = self.bytes.len();
+        let (start, index) = (self.bytes.len(), self.keys.len() as u32);
         parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
-        let end = self.bytes.len();
-        self.bytes.extend_from_slice(&[0; HEAD_BYTES]);
-        let head = self.bytes[start..].first_chunk().map_or(0, |head| u64::from_be_bytes(*head));
-        self.keys.push((head, start..end));
+        self.keys.push(start..self.bytes.len());
+        // Nearly all keys begin with a whole word. The others go their own way from the top.
+        let head =
+            parts.first().and_then(|part| part.first_chunk()).map(|word| u64::from_be_bytes(*word) & !0xff);
+        match (head, self.groups.last_mut()) {
+            (Some(head), Some(last)) if last.head == head && last.end == index => last.end += 1,
+            (Some(head), _) => {
+                self.groups.push(Group { head, first: index, end: index + 1, at: NodeId::FIRST })
+            }
+            (None, _) => self.singles.push((NodeId::FIRST, start..self.bytes.len())),
+        }
     }
 
     pub(crate) fn fetch(&mut self, nodes: Nodes, root: NodeId) {
-        let Self { bytes, keys, walkers, deeper } = self;
-        keys.sort_unstable_by_key(|(head, _)| *head);
-        walkers.extend((!keys.is_empty()).then_some(Walker { at: root, first: 0, end: keys.len() as u32 }));
+        let Self { bytes, keys, groups, singles } = self;
+        singles.iter_mut().for_each(|(at, _)| *at = root);
+        let top = shared_top(nodes, root, groups);
+        groups.iter_mut().for_each(|group| group.at = top);
         for _ in 0..LEVELS_MAX {
-            for walker in walkers.drain(..) {
-                let Branch { position, children } = match nodes.body(walker.at) {
-                    Body::Branch(branch) => branch,
-                    Body::Leaf(leaf) => {
-                        leaf.prefetch();
-                        continue;
-                    }
-                    _ => continue,
-                };
-                let mut go = |side: usize, walker: Walker| {
-                    nodes.prefetch(children[side]);
-                    deeper.push(Walker { at: children[side], ..walker });
-                };
-                let own = &keys[walker.first as usize..walker.end as usize];
-                if own.len() > 1 && position.byte() < HEAD_BYTES {
-                    let left = own.partition_point(|(_, key)| position.side(&bytes[key.clone()]) == 0);
-                    if left == 0 || left == own.len() {
-                        go(usize::from(left == 0), walker);
-                    } else {
-                        go(0, Walker { end: walker.first + left as u32, ..walker });
-                        go(1, Walker { first: walker.first + left as u32, ..walker });
-                    }
-                    continue;
+            groups.retain_mut(|group| match nodes.body(group.at) {
+                Body::Branch(Branch { position, children }) if position.byte() < HEAD_BYTES => {
+                    group.at = children[position.side_in_word(group.head)];
+                    nodes.prefetch(group.at);
+                    true
                 }
-                for ((_, key), first) in own.iter().zip(walker.first..) {
-                    go(position.side(&bytes[key.clone()]), Walker { first, end: first + 1, ..walker });
+                _ => {
+                    let own = &keys[group.first as usize..group.end as usize];
+                    singles.extend(own.iter().map(|key| (group.at, key.clone())));
+                    false
                 }
+            });
+            singles.retain_mut(|(at, key)| match nodes.body(*at) {
+                Body::Branch(Branch { position, children }) => {
+                    *at = children[position.side(&bytes[key.clone()])];
+                    nodes.prefetch(*at);
+                    true
+                }
+                Body::Leaf(leaf) => {
+                    leaf.prefetch();
+                    false
+                }
+                _ => false,
+            });
+            if groups.is_empty() && singles.is_empty() {
+                break;
             }
-            std::mem::swap(walkers, deeper);
         }
-        walkers.clear();
+        groups.clear();
+        singles.clear();
         bytes.clear();
         keys.clear();
     }
+}
+
+/// The lowest node that all the groups pass. The way to it is most likely in the cache.
+fn shared_top(nodes: Nodes, mut at: NodeId, groups: &[Group]) -> NodeId {
+    let Some(first) = groups.first() else { return at };
+    let differing = groups.iter().fold(0, |bits, group| bits | (group.head ^ first.head));
+    while let Body::Branch(Branch { position, children }) = nodes.body(at)
+        && position.byte() < HEAD_BYTES
+        && position.side_in_word(first.head) == position.side_in_word(first.head ^ differing)
+    {
+        at = children[position.side_in_word(first.head)];
+    }
+    at
 }
