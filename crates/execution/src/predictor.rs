@@ -20,15 +20,13 @@ pub(crate) struct AccessPredictor {
     sampled: Option<usize>,
     /// What [`sources_of`] gave for that message.
     sources: [Vec<u8>; 2],
-    /// How many cells were guessed for last time. It starts small, since at first no patterns are known.
+    /// How many cells were guessed for last time. It starts small, since a block begins with no patterns known.
     window: usize,
 }
 
 struct ModulePatterns {
     module: Hash,
     messages: u64,
-    /// Whether it has run in this block.
-    is_used: bool,
     /// The newest last.
     patterns: Vec<Pattern>,
 }
@@ -85,24 +83,14 @@ impl Origin {
 }
 
 impl AccessPredictor {
-    /// Forgets the modules that the last block did not run, to make room for others.
-    pub(crate) fn begin_block(&mut self) {
-        self.modules.retain_mut(|it| std::mem::take(&mut it.is_used));
-        self.sampled = None;
-        if self.modules.is_empty() {
-            self.window = 0;
-        }
-    }
-
     /// Call it before each message runs.
     pub(crate) fn begin(&mut self, module: Hash, body: &Body) {
         let known = self.modules.iter().position(|it| it.module == module);
         self.sampled = known.or((self.modules.len() < MODULES_MAX).then_some(self.modules.len()));
         let Some(index) = self.sampled else { return };
         if known.is_none() {
-            self.modules.push(ModulePatterns { module, messages: 0, is_used: true, patterns: Vec::new() });
+            self.modules.push(ModulePatterns { module, messages: 0, patterns: Vec::new() });
         }
-        self.modules[index].is_used = true;
         let messages = &mut self.modules[index].messages;
         *messages += 1;
         if *messages < SAMPLE_PERIOD || messages.is_multiple_of(SAMPLE_PERIOD) {

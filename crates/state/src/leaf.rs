@@ -143,27 +143,6 @@ impl<'a> Leaf<'a> {
         self.run().map_or(0, |run| split_run(run, key).0.len())
     }
 
-    /// The same in a leaf whose keys all agree in their first `shared` bytes. The next eight then decide nearly every comparison.
-    #[inline]
-    pub(crate) fn seek_past(self, shared: usize, key: &[u8]) -> usize {
-        let Some(run) = self.run() else { return 0 };
-        let first = Entries(run).next().unwrap_or_default().0;
-        let same = shared_bytes(first, key);
-        if first.get(same) >= key.get(same) {
-            return 0;
-        } else if same < shared {
-            return run.len();
-        }
-        let (wanted, mut rest) = (word_at(key, shared), Entries(run));
-        loop {
-            let offset = run.len() - rest.0.len();
-            match rest.next().map(|(found, _)| (found, word_at(found, shared))) {
-                Some((found, word)) if word < wanted || (word == wanted && precedes(found, key)) => {}
-                _ => return offset,
-            }
-        }
-    }
-
     /// The value of `key`, given [its offset](Self::seek).
     #[inline]
     pub(crate) fn get_at(self, offset: usize, key: &[u8]) -> Option<&'a [u8]> {
@@ -249,17 +228,6 @@ fn encode((key, value): Entry, bytes: &mut Vec<u8>) {
 /// Splits a run of entries into those before `key` and the rest.
 pub(crate) fn split_run<'a>(run: &'a [u8], key: &[u8]) -> (&'a [u8], &'a [u8]) {
     run.split_at(Entries(run).take_while(|entry| precedes(entry.0, key)).map(entry_bytes).sum())
-}
-
-/// Eight bytes of the key, with zeros after its end. Keys that agree before `at` are in the order of these, unless they are equal.
-#[inline(always)]
-fn word_at(key: &[u8], at: usize) -> u64 {
-    let Some(last) = key.len().checked_sub(8) else {
-        return u64::from_be_bytes(std::array::from_fn(|index| key.get(at + index).copied().unwrap_or(0)));
-    };
-    let start = at.min(last);
-    let word = key[start..].first_chunk().map_or(0, |word| u64::from_be_bytes(*word));
-    word.unbounded_shl(8 * (at - start) as u32)
 }
 
 /// `a < b`, a word at a time. Keys are too short to be worth a call to `memcmp`.

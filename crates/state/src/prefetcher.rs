@@ -63,7 +63,9 @@ impl PathPrefetcher {
         for _ in 0..LEVELS_MAX {
             groups.retain_mut(|group| match nodes.body(group.at) {
                 Body::Branch(Branch { position, children }) if position.byte() < HEAD_BYTES => {
-                    group.at = children[position.side_in_word(group.head)];
+                    let side = position.side_in_word(group.head);
+                    debug_assert_eq!(side, position.side(&bytes[keys[group.first as usize].clone()]));
+                    group.at = children[side];
                     nodes.prefetch(group.at);
                     true
                 }
