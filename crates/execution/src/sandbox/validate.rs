@@ -40,6 +40,8 @@ const FEATURES: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::BULK_MEMORY_OPT)
     .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
 
+const GUESS_SLOTS: usize = 256;
+
 /// Why a module may not be deployed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidModule {
@@ -94,8 +96,8 @@ pub(super) struct Function<'a> {
 pub(super) struct Outline {
     /// In order of [`Handler::key`].
     pub(super) handlers: Vec<Handler>,
-    /// Their tags, side by side.
-    handler_tags: Vec<u32>,
+    /// For each [slot](slot_of), the index of a handler that has it, if any does. That saves most messages a search.
+    handler_guesses: Vec<u8>,
     pub(super) memory_bytes: usize,
     /// A new memory is all zeros from this address on.
     pub(super) data_end: usize,
@@ -116,12 +118,11 @@ impl Outline {
     }
 
     pub(super) fn handler_named(&self, kind: &str, name: &str) -> Option<usize> {
-        let tag = tag_of(kind, name);
-        let first = self.handler_tags.iter().filter(|it| **it < tag).count();
-        if self.handlers.get(first).is_some_and(|it| it.name == name && it.kind == kind) {
-            return Some(first);
+        let guess = self.handler_guesses.get(slot_of(kind, name)).map_or(0, |index| usize::from(*index));
+        if self.handlers.get(guess).is_some_and(|it| it.key() == (name, kind)) {
+            return Some(guess);
         }
-        self.handlers.binary_search_by_key(&(tag, name, kind), Handler::key).ok()
+        self.handlers.binary_search_by_key(&(name, kind), Handler::key).ok()
     }
 }
 
@@ -133,16 +134,17 @@ pub(super) struct Handler {
 }
 
 impl Handler {
-    fn key(&self) -> (u32, &str, &str) {
-        (tag_of(&self.kind, &self.name), &self.name, &self.kind)
+    fn key(&self) -> (&str, &str) {
+        (&self.name, &self.kind)
     }
 }
 
-/// A number that tells most handlers apart.
+/// A number below [`GUESS_SLOTS`] that tells most handlers apart.
 #[inline]
-fn tag_of(kind: &str, name: &str) -> u32 {
-    let [first, last] = [name.bytes().next(), name.bytes().last()].map(Option::unwrap_or_default);
-    u32::from_le_bytes([kind.len() as u8, name.len() as u8, first, last])
+fn slot_of(kind: &str, name: &str) -> usize {
+    let [first, last] = [name.as_bytes().first(), name.as_bytes().last()].map(|it| it.copied().unwrap_or(0));
+    let word = u32::from_le_bytes([kind.len() as u8, name.len() as u8, first, last]);
+    (word.wrapping_mul(0x9e37_79b1) >> (u32::BITS - GUESS_SLOTS.ilog2())) as usize
 }
 
 pub(super) fn validate(wasm: &[u8]) -> Result<Valid<'_>, InvalidModule> {
@@ -367,7 +369,10 @@ impl Survey<'_> {
         outline.compile_gas = compile_gas::with_descriptions(outline.compile_gas, wasm.len(), described);
         at_most(compile_gas::LARGE_MODULE_MAX as usize, "gas of compiling", outline.compile_gas as usize)?;
         outline.handlers.sort_by(|a, b| a.key().cmp(&b.key()));
-        outline.handler_tags = outline.handlers.iter().map(|it| it.key().0).collect();
+        outline.handler_guesses = vec![0; GUESS_SLOTS];
+        for (Handler { kind, name, .. }, index) in outline.handlers.iter().zip(0..=u8::MAX) {
+            outline.handler_guesses[slot_of(kind, name)] = index;
+        }
         Ok(outline)
     }
 }
