@@ -1623,5 +1623,5 @@ The counters of TypeScript's `upgrades.test.ts` share a tenant, and only some ge
 
 ## Beside rule `epoch.linked`
 
-`a_node_logs_no_handover_of_the_other_chain` was expected to fail. It reads the final height at a start, which also comes from the proof in the key folder, so it would have failed though the log was clean. It now puts the key folder back first, as the manual's steps do. It still fails without the fix.
+`a_node_logs_no_handover_of_the_other_chain` was expected to fail. It reads the final height at a start, which also comes from the proof in the key folder, so it would have failed though the log was clean. It now puts the key folder back first, as the manual's steps do. Then it passed without the fix too, since the node stopped before its first sync. So the offers are now held back for 6 s where they were for 1, and it fails without the fix, with the error that the tester saw.
 The story that it shares with `a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch` now ends its partition itself, which that test's next step did.

@@ -727,7 +727,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4034 | [one address's dials made a gateway kill its workers](bug-4034-a-burst-of-dials-killed-workers.md) |
 | 4035 | [a reader without a key filled every node's disk](bug-4035-a-reader-filled-every-disk.md) |
 | 4036 | [a `Host` header claimed any address](bug-4036-a-host-header-claims-an-address.md) |
-| 4038 | [a conversion under load filled a disk that had the room that it asked for](bug-4038-a-conversion-filled-the-disk.md) (fixed in part: see 4460) |
+| 4038 | [a conversion under load filled a disk that had the room that it asked for](bug-4038-a-conversion-filled-the-disk.md) (see also 4460) |
 | 4039 | [queries that arrived together crashed the bridge](bug-4039-queries-at-once-crashed-the-bridge.md) |
 | 4031 | [a name with a trailing CR got a second cell](bug-4031-a-name-with-a-carriage-return.md) |
 | 4032 | [one governor brought a suspended tenant to another subnet, unsuspended and with its old quotas](bug-4032-one-governor-revived-a-tenant.md) |
@@ -847,6 +847,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4091 | [a sale did not end when one driver's network failed](bug-4091-a-failed-driver-never-ended.md) |
 | 4461 | [a kept chain waited for a subnet that knew the other chain's epoch](bug-4461-a-kept-chain-waited-for-a-running-subnet.md) |
 | 4462 | [restored nodes waited for a leaver](bug-4462-restored-nodes-waited-for-a-leaver.md) |
-| 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) (open) |
+| 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) |
 | 4463 | [the last copy of a lost chain was written over after a handover](bug-4463-a-lost-disk-was-written-over.md) |
 | 4203 | [a larger subnet never heard of a smaller one's new members](bug-4203-a-larger-subnet-was-not-told.md) |

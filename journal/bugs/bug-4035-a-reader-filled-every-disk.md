@@ -12,3 +12,12 @@ In the tester's script at least 284 MiB stayed free.
 **The tests** are `the_greediest_reader_loses_heights_while_old_states_take_too_much_of_the_disk` and `old_versions_get_only_a_part_of_a_small_disk`.
 
 **The cost.** None for a call. A long read may have to start again while the whole state is being rewritten several times over, and P34 says so.
+
+## What that left
+
+The exception weakened P34, and even a lone read could be ended for what the pins took. Pins now go first ([4460](bug-4460-large-writes-fill-a-disk.md)), and the last retained height is spared until old states take two thirds of the room.
+One height costs at most one state, so it lasts on a disk of six. The test is `one_long_read_lasts_on_a_disk_of_six_times_the_state_however_that_is_rewritten`.
+
+No rule keeps all 16. Heights that are a whole rewrite apart share nothing, so they need 16 states, and the disk has five to spare. A node can end some, stop the writers for two minutes at a stranger's wish, or ask for 18 times the state.
+It could also refuse to retain what it might not be able to keep. But it cannot know what will be written, so it would serve about two long reads at a time, even of a state that hardly changes.
+`four_long_reads_last_on_a_disk_of_six_times_the_state` is expected to fail.

@@ -19,4 +19,4 @@ A conversion counts garbage as room, so its check cannot fail because of its own
 
 **The cost.** While the cleaner keeps up, a disk with over 2.1 times the state sees no change but one `statvfs` for each part of a checkpoint and each step of cleaning. On a tighter one a freed byte can cost nine copied ones, and the node may be as slow as its cleaner.
 
-**What is left.** Live data can still fill a disk, and so can the log. So can the garbage of large writes, which is [bug 4460](bug-4460-large-writes-fill-a-disk.md): the fix held only for rows of 1 kB.
+**What is left.** Live data can still fill a disk, and the fix held only for rows of 1 kB. The log and the garbage of large writes were [bug 4460](bug-4460-large-writes-fill-a-disk.md).

@@ -1,6 +1,6 @@
-# Bug 4460: large writes fill a disk that has the room that the manual asks for (open)
+# Bug 4460: large writes fill a disk that has the room that the manual asks for
 
-It is what is left of [4038](bug-4038-a-conversion-filled-the-disk.md). It was found too late to measure a change of the store, so no fix has been tried.
+It is what is left of [4038](bug-4038-a-conversion-filled-the-disk.md).
 
 **How it showed.** A tester gave four nodes 200 MiB of rows of 30 kB and a memory budget of 64 MiB. Four or eight clients rewrote the rows, at 1.8 MB a call.
 Up to three nodes stopped with "No space left on device". A restart without load mostly recovers, but one node with no byte free stopped again. No loss was seen.
@@ -43,13 +43,48 @@ The store alone shows two ways, with 50 MB of rows, a budget of 16 MiB and block
 We did not trace which of them stopped the real nodes. Nor do they explain why garbage grows to several states in the first place.
 By reading, a conversion's step goes before the cleaner's in every version, and a survey's figures age while blocks go on.
 
-| Option | What to weigh |
-|---|---|
-| No overdraft while the disk is short | It is small, and ends the second way. A bare quorum then certifies nothing while one of its nodes cleans |
-| Hold when the free room is less than what is unsaved, a block, a step's copies and the log | It goes to the cause. It needs a bound on a block's writes, and must not hold for good |
-| Keep holding between rounds, and begin one at once | The same danger, on a disk that no cleaning can relieve |
-| No cleaning during a write | Not enough alone, as the table shows |
-| The cleaner goes before a conversion while there is an excess | The conversion may then never end under load, which is why it goes first |
+## The fix
 
-**The tests** are in `tight_disks`, and both are expected to fail: `large_writes_do_not_fill_a_disk_that_has_room_for_the_state_and_a_checkpoint` and
-`an_overdraft_does_not_fill_a_disk_of_over_twice_the_state`. They use no clock. Neither has a conversion.
+The first plans all began from a bound on a block's writes. None is needed: a block writes to memory, and only a checkpoint takes room. So the order of the writes is what matters, and rule `disk.space` now sets it.
+
+| Change | What filled the disk without it |
+|---|---|
+| The disk is short once less than three times what is unsaved is free. That calls for a checkpoint | Checkpoints waited for the memory budget, which can be larger than the disk's room |
+| While it is short, the cleaner goes first, then one write, and execution waits for both | A checkpoint and the copies shared the last quarter, and the hold let go between rounds |
+| Certified states are then saved one by one, oldest first | The blocks that were under way at the hold came to one checkpoint |
+| No overdraft, and no extra gas for the long rounds that a hold makes | One block every 2 s, of up to three times the size |
+| Pins obey the budget of a third, with the log that is kept for them | Each pin holds a whole state, if that is rewritten in 5 s. **This is why the "garbage" came to several states:** it was live. The log of large calls was kept for 15 to 20 s |
+| What has been logged counts as unsaved | Large calls that write little never made the disk short |
+| A copy begins only if it fits in half of what is free | The cleaner took the last byte for a moment, which the log then needed |
+| A manifest is written for spills | The cleaner may touch only what a manifest names, and a long replay writes none |
+| If what is unsaved may not fit, no old state stays, and garbage goes down to a 32nd | The first version of this fix lost two nodes of four in a conversion with 32 clients. A pin's third, an eighth of garbage and a block of 57 MB were more than the spare 114 |
+
+The first and the fifth to the eighth were found by reading. Their gains were not measured one by one.
+
+A conversion that lacked room looked again after 1,000 blocks, which on a short disk took minutes, while the blocks converted nearly all of it themselves. It now also looks again when they have rewritten a 16th.
+
+| Option that was not taken | Why |
+|---|---|
+| Hold until a block of the largest size would fit | That is 150 MB for each core of the width, so a small disk would be held for good |
+| Hold until the newest block is certified | A replay gets no certificates, so it needs a timer. Keeping the certified states in line does the same without |
+| Lower the rate of calls | Admission only guesses a call's gas, and timers and chains pass it by |
+| Wait, and not stop, if a write does not fit after all | Such a node serves nobody either, and its log still grows. A restart also frees what a stuck write would hold |
+
+**On real processes,** with the tester's script, 200 MiB and 80 s of load, or until the conversion ended. The machine was heavily loaded.
+
+| Disk | Clients | Nodes that stopped | Least free, MiB |
+|---|---|---|---|
+| 130 MiB free, **before the fix** | 8 | 3 | 0 |
+| 1.6 states | 32 | None | 12 |
+| 2 states | 96 | None | 18 |
+| 2 states, with calls of 14 kB | 64 | None | 5 |
+| A conversion, with 1.02 times its room | 4, 32, 32, 96 | None | 57, 222, 45, 64 |
+| A conversion, with 0.9 times its room | 32 | None. It stayed paused | 11 |
+| A conversion, with 0.7 times its room, before long rounds lost their gas | 96 | 4 | 0 |
+
+**The tests** are in the two files `tight_disks`. The store's two that were expected to fail now pass unchanged. The simulator's four have large blocks, a slow cleaner, large calls and a returning node, and each stops a node without the fix.
+
+**The cost.** None on a disk that is not short, but for a few sums in each block. On 1.6 states the subnet still rewrote about 100 MB a second. A bare quorum certifies nothing while one of its nodes cleans.
+A peer finds fewer pins on a short disk, and its lease can end there. After a stop for memory too, a distant subnet gets its extra gas only some blocks later.
+
+**What is left.** A disk that cannot hold the live state and one block's writes still stops its node, and so does one that cannot hold a snapshot beside the state that it replaces.

@@ -39,5 +39,6 @@ contradicted every copy's later replay. And the old shares stay, unless the node
 The node still keeps the proof in its key folder, and may still execute the other chain's blocks in memory. Step 5 of "Two chains" therefore puts back that node's safe copies too.
 
 **Tests.** `a_lost_chain_is_brought_back_from_a_disk_that_has_run_beside_the_other_chains_epoch` plays the manual's steps, after a stop and after a kill. `a_node_logs_no_handover_of_the_other_chain` now passes.
+Both passed without the fix at first, since the simulated node stopped before its first sync. They hold the offers back for 6 s. The tester's script kept the chain in 12 tries of 12, in its three forms.
 
 **Cost.** A node that is two or more blocks behind at a handover neither votes nor serves until it has fetched them, which takes a round trip for each 128. One that needs a snapshot votes only once that has been fetched for half a second, or is complete.

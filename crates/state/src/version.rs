@@ -59,6 +59,10 @@ pub(crate) struct Published {
     pub(crate) old_disk_bytes: Vec<(VersionNumber, u64)>,
     /// The budget for those together.
     pub(crate) old_disk_bytes_max: u64,
+    /// What the last checkpoint leaves of the disk, if that has a fixed size.
+    pub(crate) room_bytes: Option<u64>,
+    /// The old versions that are too large for memory, and that the disk had no room for.
+    pub(crate) unspillable: Vec<VersionNumber>,
 }
 
 impl Version {
@@ -302,6 +306,16 @@ impl VersionTable {
     pub fn is_short_of_disk(&self) -> bool {
         let bytes = self.old_disk_bytes();
         bytes > self.lock().old_disk_bytes_max
+    }
+
+    /// Rule `disk.space`. Whether old versions, and `log_bytes` of a log that is kept for them, take over so many `thirds` of the room.
+    pub fn old_versions_exceed(&self, thirds: u64, log_bytes: u64) -> bool {
+        let (room_bytes, unspillable) = {
+            let published = self.lock();
+            (published.room_bytes, published.unspillable.clone())
+        };
+        room_bytes.is_some_and(|room| self.old_disk_bytes() + log_bytes >= (room + log_bytes) / 3 * thirds)
+            || unspillable.into_iter().any(|height| self.has(height))
     }
 
     pub(crate) fn has(&self, height: VersionNumber) -> bool {

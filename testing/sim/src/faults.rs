@@ -99,6 +99,11 @@ impl Sim {
         });
     }
 
+    /// Their disks hold so many bytes and no more.
+    pub fn limit_disk(&mut self, nodes: impl IntoIterator<Item = usize>, bytes: u64) {
+        self.each(nodes, |node| node.disk.set_capacity(Some(bytes)));
+    }
+
     /// Makes every read of their disks fail, or work again.
     pub fn fail_reads(&mut self, nodes: impl IntoIterator<Item = usize>, reads_fail: bool) {
         self.each(nodes, |node| node.disk.fail_reads(reads_fail));

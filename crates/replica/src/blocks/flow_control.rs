@@ -21,7 +21,7 @@
 //!   225 million gas a second, as `checkpoint.when` counts it. What ran beyond that limit before this
 //!   checkpoint counts double.
 //!
-//! A node whose disk is nearly full of garbage is stopped likewise, while it is being cleaned (`disk.space`).
+//! A node whose disk is short of room is stopped likewise, while it cleans and saves (`disk.space`).
 //!
 //! If over f nodes are slowed, `making.room` slows the rounds. If the subnet goes on without a slowed node,
 //! that node executes each block once it is 1.5 s old, or once n - f nodes say that they have executed five
@@ -268,6 +268,10 @@ impl FlowControl {
         probe!("flow: execution waits for a checkpoint", hold == WriteStall::Stopped);
         probe!("flow: execution is slowed for a checkpoint", hold == WriteStall::Slowed);
         (self.hold, self.progress_at) = (hold, now);
+        // Rule `gas.long-rounds`. Rounds that wait for the disk are not long for their distance, and larger blocks might not fit.
+        if hold == WriteStall::Stopped {
+            self.long_rounds = LongRounds::default();
+        }
     }
 
     /// Rule `flow.rate`. The gas a second to which this replica's own replay needs calls held.

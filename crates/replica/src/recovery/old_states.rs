@@ -3,7 +3,7 @@
 //! Every replica *pins* the first state in each 5 s of block time. It also pins one after 256 to 512 heights
 //! without a pin, so that a wrong block time cannot stop pruning. It keeps its last three pins while anyone
 //! has asked for one within 5 s, and otherwise only the newest. A checkpoint holds its state's certificate,
-//! so a restarted node has a pin too.
+//! so a restarted node has a pin too. On a small disk pins go sooner (`disk.space`).
 //!
 //! **`pins.converge`.** Liars can choose which heights a node gets certificates for. So a node also keeps the
 //! states that it passed over just before a pin, and asks for offers at each certificate meanwhile. If a peer
@@ -51,6 +51,9 @@ pub(crate) struct OldStates {
     pins_wanted_until: Time,
     /// The pin dropped last. A peer that has only just fetched it still needs the blocks after it.
     unpinned: Height,
+    /// The bytes of all batches that have been executed since the start, and the same as of that pin.
+    pub(crate) logged_bytes: u64,
+    unpinned_logged_bytes: u64,
     /// Rule `snapshot.leases`. The states that are being fetched, and until when each is kept. A peer has one lease. Backups all ask in
     /// this node's own name, which may have several.
     leases: BTreeMap<(NodeIndex, Height), (CertifiedVersion, Time)>,
@@ -62,6 +65,7 @@ pub(crate) struct OldStates {
 
 struct Pin {
     header: Header,
+    logged_bytes: u64,
     /// Absent once nobody wants it. Its blocks are kept all the same.
     state: Option<CertifiedVersion>,
     /// Rule `pins.converge`. The states just below, which got no certificate here, newest first. Liars can choose which heights
@@ -77,6 +81,8 @@ impl OldStates {
             pins: VecDeque::new(),
             pins_wanted_until: now + PIN_SPAN,
             unpinned: Height::GENESIS,
+            logged_bytes: 0,
+            unpinned_logged_bytes: 0,
             leases: BTreeMap::new(),
             salvaged: None,
             me,
@@ -87,10 +93,15 @@ impl OldStates {
     /// Goes on from a state that replaces all earlier ones.
     pub(crate) fn restart_from(&mut self, certificate: Option<Certificate>) {
         self.newest = certificate.and_then(|it| CertifiedVersion::find(&self.versions, it));
-        let pin =
-            |it: Certificate| Pin { header: it.header, state: self.newest.clone(), passed_over: Vec::new() };
+        let pin = |it: Certificate| Pin {
+            header: it.header,
+            logged_bytes: self.logged_bytes,
+            state: self.newest.clone(),
+            passed_over: Vec::new(),
+        };
         self.pins = certificate.into_iter().map(pin).collect();
         self.unpinned = certificate.map_or(Height::GENESIS, |it| it.header.height);
+        self.unpinned_logged_bytes = self.logged_bytes;
         self.leases.clear();
     }
 
@@ -114,6 +125,11 @@ impl OldStates {
         let found = CertifiedVersion::find(&self.versions, certificate);
         let is_gone = found.is_none();
         self.newest = found.or(self.newest.take());
+        while !self.pins.is_empty()
+            && self.versions.old_versions_exceed(1, self.logged_bytes - self.unpinned_logged_bytes)
+        {
+            self.unpin_oldest();
+        }
         if must_pin || self.pins.back().is_none_or(|newest| is_next_pin(&newest.header, &header)) {
             if now >= self.pins_wanted_until {
                 self.pins.iter_mut().for_each(|older| (older.state, older.passed_over) = (None, Vec::new()));
@@ -123,14 +139,22 @@ impl OldStates {
             // Rule `flow.versions`. The subnet may certify nothing more without a peer that needs some state from here.
             self.pins.push_back(Pin {
                 header: self.newest.as_ref().map_or(header, |newest| newest.certificate.header),
+                logged_bytes: self.logged_bytes,
                 state: self.newest.clone(),
                 passed_over: below.map_while(|height| self.versions.get(height).ok()).collect(),
             });
         }
-        let dropped = (self.pins.len() > PINS_MAX).then(|| self.pins.pop_front()).flatten();
-        self.unpinned = dropped.map_or(self.unpinned, |pin| pin.header.height);
+        if self.pins.len() > PINS_MAX {
+            self.unpin_oldest();
+        }
         self.leases.retain(|_, (_, until)| now < *until);
         self.end_costly_leases(header.time);
+    }
+
+    fn unpin_oldest(&mut self) {
+        if let Some(pin) = self.pins.pop_front() {
+            (self.unpinned, self.unpinned_logged_bytes) = (pin.header.height, pin.logged_bytes);
+        }
     }
 
     /// Rule `snapshot.leases`. A lessee may be a liar that never finishes, so the oldest leases end while old states take too much
@@ -152,6 +176,10 @@ impl OldStates {
             probe!("catch-up: a lease costs too much, and ends");
             self.leases.retain(|(_, height), _| *height != oldest);
         }
+        // Rule `disk.space`.
+        if self.versions.old_versions_exceed(2, 0) {
+            self.leases.clear();
+        }
     }
 
     /// Rule `pins.converge`. Whether to ask peers for their pins.
@@ -165,7 +193,7 @@ impl OldStates {
         offers: &[Certificate],
         mut is_genuine: impl FnMut(&Certificate) -> bool,
     ) {
-        for Pin { header, state, passed_over } in &mut self.pins {
+        for Pin { header, state, passed_over, .. } in &mut self.pins {
             let is_earlier = |offer: &&Certificate| {
                 passed_over.iter().any(|version| version.height() == offer.header.height.0)
                     && offer.header.subnet == header.subnet

@@ -1,7 +1,7 @@
 //! The versions of the state that the state worker keeps for itself.
 //!
 //! **`state.old`.** An old state is kept for as long as a pin, a lease or a retained height has a handle on
-//! it. None goes early for want of memory. After a checkpoint, if unsaved nodes take a quarter of what the
+//! it. None goes early for want of memory, unless the disk has no room for it either. After a checkpoint, if unsaved nodes take a quarter of what the
 //! index leaves of the memory budget, all old states but the newest are spilled. Once they take three
 //! quarters, that one is spilled too, and a checkpoint is due for their sake.
 //!
@@ -39,6 +39,9 @@ pub(super) struct HeldVersions {
     pub(super) recent: BTreeMap<Height, Version>,
     /// The newest that is certified. Absent until the first certificate after the empty state.
     pub(super) certified: Option<CertifiedVersion>,
+    /// Rule `disk.space`. While the disk is short, the earlier certified ones that are unsaved, oldest first. It may have room only for
+    /// the changes of one at a time.
+    pub(super) passed: Vec<CertifiedVersion>,
 }
 
 impl HeldVersions {
@@ -50,7 +53,7 @@ impl HeldVersions {
     pub(super) fn adopt(&mut self, certified: Option<CertifiedVersion>) {
         self.recent.retain(|_, version| version.is_current());
         self.recent.extend(certified.as_ref().map(|it| (it.height(), it.version.clone())));
-        self.certified = certified;
+        (self.certified, self.passed) = (certified, Vec::new());
     }
 
     /// Rule `state.old`. The versions that only others hold, for peers or for clients, and that should be written so that they can be evicted.

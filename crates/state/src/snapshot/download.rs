@@ -130,7 +130,9 @@ impl Download {
     /// than half the memory budget stands still.
     pub fn spill(&mut self, state: &mut State) -> Result<Option<Checkpoint>, Error> {
         let interval_bytes = SPILL_BYTES_MAX.min(state.trie.nodes.budget_bytes / 8);
-        let is_due = state.partial_tries.unspilled_bytes > interval_bytes && !state.is_checkpointing();
+        let is_due = state.partial_tries.unspilled_bytes > interval_bytes
+            && !state.is_checkpointing()
+            && !state.awaits_room();
         let Some(store) = state.store.as_ref().filter(|_| is_due) else { return Ok(None) };
         let partial_tries = &mut state.partial_tries;
         // The size is that of the last spill, so what has come since does not count.

@@ -100,7 +100,7 @@ impl State {
         if version < store.floor {
             return Err(Error::OutOfOrder { version, newest: store.floor });
         }
-        store.floor = version;
+        (store.floor, store.logged_bytes) = (version, 0);
         let is_past_spills = version >= store.newest_at_spill;
         self.publish_old_disk_bytes();
         self.salvaged = None;
@@ -130,7 +130,11 @@ impl State {
         let old = versions.iter().filter(|version| version.height() < floor);
         let roots = old.filter_map(|version| self.top_of(version).ok()?);
         let roots = Vec::from_iter(roots.filter(|root| !nodes.is_saved(*root)));
-        if roots.is_empty() || nodes.unsaved_bytes <= nodes.room_bytes() / 4 {
+        let is_due = !roots.is_empty() && nodes.unsaved_bytes > nodes.room_bytes() / 4;
+        let fits = self.space().fits(0);
+        let unsaved = versions.iter().filter(|version| version.height() < floor && self.is_unsaved(version));
+        self.table.lock().unspillable = unsaved.map(Version::height).filter(|_| is_due && !fits).collect();
+        if !is_due || !fits {
             return Ok(None);
         }
         probe!("checkpoint: an old version is spilled");
@@ -155,8 +159,8 @@ impl State {
     /// Begins to remove the files that cleaning has replaced, if there are any and no checkpoint is under way, which would do
     /// that too. Write it like any checkpoint.
     pub fn release_files(&mut self) -> Result<Option<Checkpoint>, Error> {
-        let is_due =
-            self.store.as_ref().is_some_and(|store| !store.writing && !store.cleaner.replaced.is_empty());
+        let has_work = |store: &Store| !store.cleaner.replaced.is_empty() || self.needs_replaced_room();
+        let is_due = self.store.as_ref().is_some_and(|store| !store.writing && has_work(store));
         is_due.then(|| self.begin(Goal::Files)).transpose()
     }
 
@@ -212,6 +216,7 @@ impl State {
         store.unsaved_bytes_before = self.trie.nodes.unsaved_bytes;
         let floor = store.floor.max(store.newest_at_spill);
         self.detach_versions_before(floor);
+        self.publish_old_disk_bytes();
         self.attempt(|_, _| match job.goal {
             Goal::Version { version, .. } => Ok(Progress::Durable(version)),
             _ => Ok(Progress::Done),
@@ -250,19 +255,20 @@ impl State {
         self.trie.nodes.unsaved_bytes.saturating_sub(before)
     }
 
-    /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget.
+    /// Whether unsaved nodes, which cannot be evicted, are pressing on the memory budget or on the disk's room.
     pub fn wants_checkpoint(&mut self) -> bool {
         self.collect();
         let nodes = &self.trie.nodes;
         // Old versions can hold unsaved nodes that no checkpoint will take, so ask for growth too.
         let grown = |store: &Store| nodes.unsaved_bytes > store.unsaved_bytes_before + nodes.budget_bytes / 8;
-        self.store.as_ref().is_some_and(|store| !store.writing && grown(store)) && nodes.is_pressed()
+        let is_pressed = self.store.as_ref().is_some_and(grown) && nodes.is_pressed();
+        !self.is_checkpointing() && (is_pressed || self.needs_checkpoint_for_room()) && !self.awaits_room()
     }
 
     /// Whether writes have outrun the checkpoint under way, so that more of them would break the memory budget, or the
     /// cleaner, so that they would fill the disk.
     pub fn is_outrun(&mut self) -> bool {
-        (self.is_full_of_unsaved() && self.is_checkpointing()) || self.has_outrun_cleaner()
+        (self.is_full_of_unsaved() && self.is_checkpointing()) || self.has_outrun_disk()
     }
 
     /// Whether nodes that cannot be evicted pass the memory budget by themselves.
@@ -272,12 +278,13 @@ impl State {
         nodes.charged_unsaved_bytes() > nodes.room_bytes() || nodes.is_pinned_over_budget()
     }
 
-    /// Whether a state that is [full](Self::is_full_of_unsaved) has passed its limits by less than its overdraft.
+    /// Whether a state that is [full](Self::is_full_of_unsaved) has passed its limits by less than its overdraft. The disk has none.
     pub fn can_overdraw(&self) -> bool {
         let nodes = &self.trie.nodes;
         let overdraft_bytes = OVERDRAFT_BYTES.clamp(nodes.budget_bytes / 4, nodes.budget_bytes / 2);
         nodes.charged_unsaved_bytes().saturating_sub(nodes.room_bytes()) < overdraft_bytes
             && nodes.excess_bytes() < nodes.pinned_excess_bytes_max() + overdraft_bytes
+            && !self.has_outrun_disk()
     }
 
     fn idle_store(&mut self) -> Result<&mut Store, Error> {

@@ -50,6 +50,9 @@ pub(super) struct Cleaner {
     old_format_users: Vec<VersionNumber>,
     /// The sequence of the manifest when the last survey was begun.
     surveyed_manifest: u64,
+    /// How much had been appended as of that manifest, and how much garbage that round could leave.
+    surveyed_appended_bytes: u64,
+    surveyed_garbage_bytes_max: u64,
     /// What the last survey found under the manifest, and what each other version added to that.
     live_bytes: u64,
     held_bytes: Vec<(VersionNumber, u64)>,
@@ -130,6 +133,17 @@ impl Cleaning {
                 let mut replacements = Vec::new();
                 while let Some(mut compaction) = compactions.pop_front_if(|_| copied.read_bytes < read_bytes)
                 {
+                    // Rule `disk.space`. The log shares the disk, so no copy may fill it even for a moment.
+                    if compaction
+                        .bytes_to_begin()
+                        .is_some_and(|bytes| free_bytes(&*disk).is_some_and(|free| bytes > free / 2))
+                    {
+                        if replacements.is_empty() {
+                            continue;
+                        }
+                        compactions.push_front(compaction);
+                        break;
+                    }
                     match compaction.copy_more(&*disk, &segments, &mut copied) {
                         Ok(Some(replacement)) => replacements.push(replacement),
                         Ok(None) => compactions.push_front(compaction),
@@ -214,7 +228,7 @@ impl State {
         let (store, newest) = (self.store.as_ref()?, self.newest.as_ref().map(Version::height));
         let is_its_turn = store.cleaner.last_round.is_none() || store.cleaner.stepped_at != newest;
         // Copies take room until a manifest lets their sources go.
-        let awaits_manifest = store.writing && self.needs_replaced_room();
+        let awaits_manifest = store.writing && (self.needs_replaced_room() || self.is_short_of_room());
         let is_urgent = || self.space().excess_bytes() > 0 || self.is_short_of_room();
         self.next_step(!awaits_manifest && (is_its_turn || is_urgent()))
     }
@@ -278,6 +292,8 @@ impl State {
         let cleanable =
             segments.list.iter().map(|it| it.entry).filter(is_cleanable).map(|it| it.number).collect();
         cleaner.surveyed_manifest = manifest.sequence;
+        cleaner.surveyed_appended_bytes = manifest.appended_bytes.iter().sum();
+        cleaner.surveyed_garbage_bytes_max = space.garbage_bytes_max();
         cleaner.forget_raised_up_to(heights.last().copied().unwrap_or(VersionNumber::MAX));
         let raised = cleaner.raised.iter().map(|(_, place)| *place).collect();
         Some(Roots {
@@ -328,7 +344,7 @@ impl State {
                 }
             }
             Outcome::Converted(step) => {
-                store.conversion.take(step, self.newest.as_ref().map_or(0, Version::height))
+                store.conversion.take(step, self.newest.as_ref().map_or(0, Version::height), &store.manifest)
             }
         }
         if is_survey {
@@ -356,47 +372,26 @@ impl State {
         let Some(Store { cleaner, floor, manifest, .. }) = &self.store else { return };
         let spare_bytes = HELD_SPARE_BUDGETS.saturating_mul(self.trie.nodes.budget_bytes as u64);
         let space = self.space();
-        let by_room = space.held_bytes_max(space.live_bytes - manifest.estimated_bytes());
+        let held_bytes = space.live_bytes - manifest.estimated_bytes();
+        let room_bytes = if space.overflows() { 0 } else { space.spare_bytes().saturating_add(held_bytes) };
         let mut published = self.table.lock();
         published.old_disk_bytes =
             cleaner.held_bytes.iter().copied().filter(|(height, _)| height < floor).collect();
         published.old_disk_bytes_max =
-            by_room.min(2 * cleaner.live_bytes + spare_bytes.min(HELD_SPARE_BYTES_MAX));
+            (room_bytes / 3).min(2 * cleaner.live_bytes + spare_bytes.min(HELD_SPARE_BYTES_MAX));
+        published.room_bytes = space.free_bytes.and(Some(room_bytes));
     }
 
-    fn estimated_live_bytes(&self) -> u64 {
+    pub(super) fn estimated_live_bytes(&self) -> u64 {
         let Some(Store { cleaner, manifest, .. }) = &self.store else { return 0 };
         let held = cleaner.held_bytes.iter().filter(|(height, _)| self.table.has(*height));
         manifest.estimated_bytes() + held.map(|(_, bytes)| bytes).sum::<u64>()
     }
 
-    pub(super) fn space(&self) -> Space {
-        let (store, live_bytes) = (self.store.as_ref(), self.estimated_live_bytes());
-        Space {
-            live_bytes,
-            garbage_bytes: self.trie.segments.bytes().saturating_sub(live_bytes),
-            replaced_bytes: store.iter().flat_map(|it| &it.cleaner.replaced).map(|(_, bytes)| bytes).sum(),
-            free_bytes: store.and_then(|store| store.free_bytes),
-        }
-    }
-
-    /// Rule `disk.space`. Whether the files that cleaning has replaced should be [released](Self::release_files) at once.
-    pub fn needs_replaced_room(&self) -> bool {
-        let space = self.space();
-        space.replaced_bytes > 0
-            && space.is_short(self.trie.nodes.unsaved_bytes as u64 + space.replaced_bytes)
-    }
-
-    /// Rule `disk.space`. It holds only while a step or a write is owed whose end may change it, so it never holds for good.
-    pub(super) fn has_outrun_cleaner(&self) -> bool {
-        let Some(Store { cleaner, writing, .. }) = &self.store else { return false };
-        let is_freeing =
-            cleaner.is_out || !cleaner.compactions.is_empty() || (*writing && !cleaner.replaced.is_empty());
-        is_freeing && self.is_short_of_room()
-    }
-
-    fn is_short_of_room(&self) -> bool {
-        self.space().is_short(self.trie.nodes.unsaved_bytes as u64)
+    /// Whether a step is out, or will be as soon as no write is.
+    pub(super) fn has_cleaning_to_do(&self) -> bool {
+        let Some(Store { cleaner, .. }) = &self.store else { return false };
+        cleaner.is_out || (self.health().is_ok() && (!cleaner.compactions.is_empty() || self.is_round_due()))
     }
 
     fn is_round_due(&self) -> bool {
@@ -413,11 +408,18 @@ impl State {
             died_bytes > live / MERGE_DIVISOR
                 && Stream::BOTH.iter().any(|it| self.trie.segments.has_too_many(*it))
         };
+        // On a short disk a round is also worth it for segments that the last could not clean yet, or for a lower limit.
+        let space = self.space();
+        let named_bytes =
+            manifest.appended_bytes.iter().sum::<u64>().saturating_sub(cleaner.surveyed_appended_bytes);
+        let lowered_bytes = cleaner.surveyed_garbage_bytes_max.saturating_sub(space.garbage_bytes_max());
+        let gain_bytes =
+            if space.is_short() { died_bytes.max(named_bytes) + lowered_bytes } else { died_bytes };
         let mut directories = self.trie.segments.list.iter().flat_map(|segment| &segment.directory);
         directories.any(|it| it.is_damaged.load(Relaxed))
             || may_drop_old_format
             || may_merge()
-            || self.space().is_round_due(died_bytes)
+            || space.is_round_due(gain_bytes)
     }
 }
 

@@ -15,9 +15,10 @@ use super::place::{Address, Stream};
 use super::segments::{self, SYNC_BYTES, Segment, SegmentEntry, Segments};
 use super::space::Space;
 
-/// A segment that is fuller than this is not worth copying, on a disk with room and on a tight one.
+/// A segment that is fuller than this is not worth copying, on a disk with room, on a tight one, and on one that overflows.
 const LIVE_PERCENT_MAX: u64 = 75;
 const TIGHT_LIVE_PERCENT_MAX: u64 = 90;
+const LAST_LIVE_PERCENT_MAX: u64 = 97;
 /// A segment is merged with its neighbours if it has less than this fraction of a full one, or if there are too many.
 const SMALL_DIVISOR: u64 = 8;
 /// One read takes about so much.
@@ -40,7 +41,11 @@ pub(super) fn choose(
     let all_live = all.clone().map(live).sum();
     let space = Space { live_bytes: all_live, garbage_bytes: segments.bytes() - all_live, ..space };
     let allowed_bytes = all_live + space.garbage_bytes_max();
-    let percent_max = if space.is_tight() { TIGHT_LIVE_PERCENT_MAX } else { LIVE_PERCENT_MAX };
+    let percent_max = match (space.overflows(), space.is_tight()) {
+        (true, _) => LAST_LIVE_PERCENT_MAX,
+        (_, true) => TIGHT_LIVE_PERCENT_MAX,
+        _ => LIVE_PERCENT_MAX,
+    };
     let (mut bytes, mut is_victim) = (segments.bytes(), vec![false; all.len()]);
     for at in by_garbage {
         if live(at) == 0 || (bytes > allowed_bytes && live(at) * 100 <= entry(at).bytes * percent_max) {
@@ -129,6 +134,12 @@ impl Compaction {
         }
         let old = self.sources.iter().map(|(source, _)| source.entry.number);
         Ok(is_copied.then(|| Replacement { old: old.collect(), new: self.output.take().map(|it| it.0) }))
+    }
+
+    /// What it will write, unless it has begun or has nothing to copy.
+    pub(super) fn bytes_to_begin(&self) -> Option<u64> {
+        let records = self.sources.iter().flat_map(|(_, records)| records);
+        (self.output.is_none() && !self.is_copied()).then(|| records.map(|it| it.end - it.start).sum())
     }
 
     fn is_copied(&self) -> bool {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tess_disk::Disk;
 
+use super::manifest::Manifest;
 use super::place::{Kind, Place, Stored};
 use super::segments::Segments;
 use super::space::GARBAGE_DIVISOR_MAX;
@@ -26,8 +27,9 @@ const ROOM_PERCENT: u64 = 125;
 const ROOM_BYTES_SPARE: u64 = 64 << 20;
 /// What is left is counted from at most so many old branches at each depth of twigs.
 const SAMPLES: usize = 4_096;
-/// After a failure it waits for so many versions.
+/// After a failure it waits for so many versions, or until blocks have themselves converted this fraction of the old data.
 const PAUSE_VERSIONS: VersionNumber = 1_000;
+const PAUSE_DIVISOR: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Conversion {
@@ -35,8 +37,8 @@ pub(super) struct Conversion {
     keys: Vec<Vec<u8>>,
     /// The last such key. It is absent before a pass over the keys has begun.
     last_key: Option<Vec<u8>>,
-    /// No step is taken before this version.
-    paused_until: VersionNumber,
+    /// No step is taken before this version, or before so much has been converted.
+    paused_until: (VersionNumber, u64),
     /// After a pass, none is taken until a version this late has been saved.
     passed_at: VersionNumber,
     /// At most about so much is left to convert. It is absent until that has been counted, which is done again before each refusal.
@@ -52,12 +54,14 @@ pub(super) struct ConversionStep {
     left_bytes: Option<u64>,
     /// What the cleaner could free.
     reclaimable_bytes: u64,
+    /// What was free when that was counted. A write since then has taken room that it does not count.
+    free_bytes: u64,
     keys: Vec<Vec<u8>>,
 }
 
 impl ConversionStep {
     pub(super) fn run(mut self, disk: &dyn Disk, segments: &Segments) -> Result<Self, Error> {
-        if let Some(free) = disk.free_bytes()? {
+        if let Some(free) = disk.free_bytes()?.map(|free| free.max(self.free_bytes)) {
             let needed_for = |left: u64| {
                 (left * ROOM_PERCENT / 100 + ROOM_BYTES_SPARE).saturating_sub(self.reclaimable_bytes)
             };
@@ -105,8 +109,11 @@ fn count_old_bytes(segments: &Segments, root: Place) -> Result<u64, Error> {
 
 impl Conversion {
     /// Takes a step's result, or `None` if it has failed.
-    pub(super) fn take(&mut self, step: Option<ConversionStep>, newest: VersionNumber) {
-        let Some(step) = step else { return self.paused_until = newest + PAUSE_VERSIONS };
+    pub(super) fn take(&mut self, step: Option<ConversionStep>, newest: VersionNumber, manifest: &Manifest) {
+        let Some(step) = step else {
+            let converted_bytes = manifest.estimated_bytes() + manifest.old_live_bytes / PAUSE_DIVISOR;
+            return self.paused_until = (newest + PAUSE_VERSIONS, converted_bytes);
+        };
         (self.last_key, self.keys) = (step.keys.last().cloned(), step.keys);
         self.left_bytes = step.left_bytes.map(|left| left.saturating_sub(STEP_BYTES as u64 / 2));
         if self.keys.is_empty() {
@@ -158,7 +165,8 @@ impl State {
         let (_, root) = saved.root.filter(|(_, place)| place.has_old())?;
         let is_due = conversion.keys.is_empty()
             && saved.version >= conversion.passed_at
-            && newest.height() >= conversion.paused_until
+            && (newest.height() >= conversion.paused_until.0
+                || store.manifest.estimated_bytes() > conversion.paused_until.1)
             && self.trie.nodes.charged_unsaved_bytes() <= self.trie.nodes.room_bytes() / 8 * 5;
         let (space, converted_bytes) = (self.space(), store.manifest.estimated_bytes());
         let kept_bytes = converted_bytes + converted_bytes / GARBAGE_DIVISOR_MAX;
@@ -174,6 +182,7 @@ impl State {
             root,
             left_bytes: conversion.left_bytes,
             reclaimable_bytes: (self.trie.segments.bytes() + space.replaced_bytes).saturating_sub(kept_bytes),
+            free_bytes: space.free_bytes.unwrap_or(0),
             keys: Vec::new(),
         })
     }

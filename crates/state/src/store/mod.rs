@@ -72,6 +72,8 @@ pub(crate) struct Store {
     follows_manifest: bool,
     /// Of the disk, at the last write or step of cleaning.
     free_bytes: Option<u64>,
+    /// Since the last checkpoint began.
+    logged_bytes: u64,
     cleaner: Cleaner,
     conversion: Conversion,
     /// What the last checkpoint left unsaved.
@@ -95,6 +97,7 @@ impl Store {
             covered_from: None,
             follows_manifest: true,
             free_bytes: None,
+            logged_bytes: 0,
             cleaner: Cleaner::default(),
             conversion: Conversion::default(),
             unsaved_bytes_before: 0,

@@ -104,6 +104,26 @@ fn a_conversion_asks_for_no_room_for_rows_that_have_been_deleted() {
     assert_holds(&mut open(&disk, 0).0, last.unwrap(), &model);
 }
 
+/// Bug 4460. The log takes some of the room at first, and blocks that wait for the cleaner are few.
+#[test]
+fn a_conversion_that_has_paused_goes_on_once_blocks_have_rewritten_much_of_the_state() {
+    let rng = &mut Rng::with_seed(6);
+    let mut model = rows(20_000, rng);
+    let disk = old_store(&model, 0);
+    let mut state = open(&disk, 8 << 20).0;
+    disk.set_capacity(Some(disk.bytes_used() * 2 + 64 * MIB));
+    assert!(matches!(block(&mut state, 1), Some(Error::NoRoomToConvert { .. })));
+    disk.set_capacity(Some(disk.bytes_used() * 3 + 64 * MIB));
+
+    let last = (2..30).find(|version| {
+        rewrite(&mut state, &mut model, rng, 100);
+        block(&mut state, *version);
+        !has_old_segment(&disk)
+    });
+
+    assert_holds(&mut open(&disk, 0).0, last.unwrap(), &model);
+}
+
 /// Bug 4035.
 #[test]
 fn old_versions_get_only_a_part_of_a_small_disk() {
@@ -166,16 +186,14 @@ fn large_writes_do_not_fill_a_disk_of_over_twice_the_state() {
     rewrite_large_rows(220, false);
 }
 
-/// Bug 4460, which is open.
+/// Bug 4460.
 #[test]
-#[should_panic(expected = "the disk has room: Kind(StorageFull)")]
 fn large_writes_do_not_fill_a_disk_that_has_room_for_the_state_and_a_checkpoint() {
     rewrite_large_rows(170, false);
 }
 
-/// Bug 4460, which is open.
+/// Bug 4460.
 #[test]
-#[should_panic(expected = "the disk has room: Kind(StorageFull)")]
 fn an_overdraft_does_not_fill_a_disk_of_over_twice_the_state() {
     rewrite_large_rows(220, true);
 }

@@ -49,6 +49,7 @@ mod stories;
 mod streams;
 mod survivors;
 mod suspicion;
+mod tight_disks;
 mod two_chains;
 mod uncertified_outcomes;
 mod unfinalized;

@@ -101,8 +101,8 @@ fn hand_over_without_the_disk(sim: &mut Sim, cell: CellId, seed: u64, is_reshari
     assert_eq!(sim.known_epoch(0, 0), Epoch(1));
 }
 
-fn hold_offers_back(sim: &mut Sim) {
-    let offers_from = sim.now() + SECOND;
+fn hold_offers_back(sim: &mut Sim, time: Duration) {
+    let offers_from = sim.now() + time;
     sim.meddle(move |sending| {
         if sending.at < offers_from && matches!(sending.message, PeerMessage::Snapshots(_)) {
             sending.to = NodeSet::EMPTY;
@@ -120,7 +120,7 @@ fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
             let (_, executed, header) = replay_alone(&mut sim);
             // Its peers' blocks come before their offers, and those before it has computed a root from such a block.
             sim.slow([3], WorkerKind::State, SECOND);
-            hold_offers_back(&mut sim);
+            hold_offers_back(&mut sim, SECOND);
 
             sim.start([3]);
             assert!(sim.run_until(30 * SECOND, |sim| !sim.halts(3).is_empty()), "{}", sim.describe());
@@ -138,7 +138,7 @@ fn a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch() {
 fn a_node_logs_no_handover_of_the_other_chain() {
     let mut sim = forked_and_handed_over(2, true, 10 * SECOND);
     let ((finalized, ..), copies) = (replay_alone(&mut sim), sim.safe_copies());
-    hold_offers_back(&mut sim);
+    hold_offers_back(&mut sim, 6 * SECOND);
 
     sim.start([3]);
     assert!(sim.run_until(30 * SECOND, |sim| !sim.halts(3).is_empty()));
@@ -150,13 +150,13 @@ fn a_node_logs_no_handover_of_the_other_chain() {
 /// Bug 4463. The node runs until it stops by itself, or is stopped first. The operators then keep its chain, by the manual's steps.
 #[test]
 fn a_lost_chain_is_brought_back_from_a_disk_that_has_run_beside_the_other_chains_epoch() {
-    for (seed, milliseconds) in (0..).zip([30_000; 4].into_iter().chain([300; 4])) {
+    for (seed, milliseconds) in (0..).zip([30_000; 4].into_iter().chain([5_000; 4])) {
         for is_resharing in [false, true] {
             println!("seed {seed}, {is_resharing}");
             let (mut sim, cell) = forked(seed, false, other_chains_time(seed));
             let copies = sim.safe_copies();
             hand_over_without_the_disk(&mut sim, cell, seed, is_resharing, 10 * SECOND);
-            hold_offers_back(&mut sim);
+            hold_offers_back(&mut sim, 6 * SECOND);
             sim.start([3]);
             sim.run_until(Duration::from_millis(milliseconds), |sim| !sim.halts(3).is_empty());
 

@@ -8,7 +8,7 @@
 //! keep 8 in any case, and together count as three addresses.
 //!
 //! Heights also go, whatever their age, while old states pass their budget on the disk (`state.old`). Of those that cost any, one
-//! that nobody has renewed goes first, and then one of the address with most.
+//! that nobody has renewed goes first, and then one of the address with most. The last is spared, as a lease is (`disk.space`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -159,7 +159,7 @@ impl RetainedHeights {
             let newest = versions.newest_on_disk();
             let costly = self.0.iter().take_while(|it| Some(it.certified.height().0) <= newest);
             let readers = Vec::from_iter(costly.map(|it| it.readers(now)));
-            if readers.is_empty() {
+            if readers.is_empty() || (readers.len() == 1 && !versions.old_versions_exceed(2, 0)) {
                 return;
             }
             let place = readers.iter().position(Vec::is_empty).or_else(|| greediest(&readers));
