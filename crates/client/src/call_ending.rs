@@ -35,7 +35,11 @@ impl Job {
     }
 }
 
-fn guarded(client: &Client, call: &SignedCall, done: Done<Receipt>) -> Done<Receipt> {
+pub(crate) fn guarded(
+    client: &Client,
+    call: &SignedCall,
+    done: impl FnOnce(Result<Receipt, Error>) + Send + 'static,
+) -> Done<Receipt> {
     let guard = CallGuard { client: client.clone(), call: call.clone(), has_ended: false };
     Box::new(move |ending| done(guard.end(ending)))
 }

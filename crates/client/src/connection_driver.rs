@@ -175,6 +175,7 @@ impl ConnectionDriver {
                 if responses.iter().any(crate::members::is_unavailable) {
                     state.doubt_seat();
                 }
+                self.dispatcher.prefetch_for(&responses);
                 let lies = responses.into_iter().filter_map(|it| self.dispatcher.receive(now, replica, it));
                 lies.for_each(|invalid| state.lied(&invalid));
                 *self.clock.lock() = Some((self.epoch, self.dispatcher.clock));
@@ -183,6 +184,7 @@ impl ConnectionDriver {
     }
 
     fn flush(&mut self, now: Time) {
+        let linger = self.linger.max(self.dispatcher.linger());
         for (replica, requests) in self.dispatcher.outboxes() {
             let index = usize::from(replica.0);
             let server = self.places[index];
@@ -193,7 +195,7 @@ impl ConnectionDriver {
                 link.send(take_frame(&mut rest));
             }
             requests.clear();
-            self.lingers_until = now + self.linger;
+            self.lingers_until = now + linger;
         }
     }
 

@@ -4,7 +4,7 @@
 
 use arrayvec::ArrayVec;
 use blake3::IncrementCounter;
-use blake3::platform::{Platform, words_from_le_bytes_32};
+use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
 use tess_crypto::Hash;
 
 use crate::leaf::{BUCKET_BYTES_MAX, HEADER_BYTES};
@@ -17,6 +17,12 @@ pub(crate) const BUCKET_BLOCKS_MAX: usize = (HEADER_BYTES + BUCKET_BYTES_MAX) / 
 /// The most inputs that SIMD hashes at once.
 pub(crate) const BATCH: usize = 16;
 const DOMAIN: &[u8] = b"tessellate trie 1";
+
+// The flags of the BLAKE3 specification, section 2.2.
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED_HASH: u8 = 16;
 
 fn key(tag: u8, position: u16) -> [u8; 32] {
     let mut key = [0; 32];
@@ -40,8 +46,17 @@ pub(crate) fn empty() -> Hash {
     keyed(tag::EMPTY, 0, &[])
 }
 
+/// It calls the one compression directly, which spares the bookkeeping for longer inputs.
 pub(crate) fn branch(position: Position, children: [Hash; 2]) -> Hash {
-    keyed(tag::BRANCH, position.number(), children.map(|hash| hash.0).as_flattened())
+    TrieWork::NodeHashed.count(1);
+    let key = key(tag::BRANCH, position.number());
+    let mut state = words_from_le_bytes_32(&key);
+    let block = children.map(|hash| hash.0).as_flattened().try_into().expect("two hashes are a block");
+    let flags = KEYED_HASH | CHUNK_START | CHUNK_END | ROOT;
+    Platform::detect().compress_in_place(&mut state, &block, BLOCK_BYTES as u8, 0, flags);
+    let hash = le_bytes_from_words_32(&state);
+    debug_assert_eq!(blake3::keyed_hash(&key, &block), hash);
+    Hash(hash)
 }
 
 pub(crate) fn bucket(run: &[u8]) -> Hash {
@@ -89,12 +104,6 @@ fn keyed_many<'a, const N: usize>(
     inputs: impl Iterator<Item = &'a [u8]>,
     hashes: &mut [[u8; 32]],
 ) {
-    // The flags of the BLAKE3 specification, section 2.2.
-    const CHUNK_START: u8 = 1;
-    const CHUNK_END: u8 = 2;
-    const ROOT: u8 = 8;
-    const KEYED_HASH: u8 = 16;
-
     let inputs: ArrayVec<&[u8; N], BATCH> =
         inputs.map(|input| input.try_into().expect("inputs have one length")).collect();
     TrieWork::NodeHashed.count(inputs.len());

@@ -1,6 +1,7 @@
 //! A pruned trie as bytes: its nodes in order, each branch before its left and right sides.
 //! Witnesses and snapshot pieces both have this form.
 
+use smallvec::SmallVec;
 use tess_crypto::Hash;
 
 use crate::leaf::{BUCKET_BYTES_MAX, Entries, Leaf, OwnedLeaf};
@@ -98,7 +99,7 @@ pub(crate) trait Fold<'a> {
 /// Reads one pruned trie that fills `bytes`. Positions must rise downwards, which bounds the depth.
 pub(crate) fn fold<'a, F: Fold<'a>>(bytes: &'a [u8], with: &mut F) -> Result<F::Output, Malformed> {
     let mut reader = Reader(bytes);
-    let mut open: Vec<(Position, Option<F::Output>)> = Vec::with_capacity(32);
+    let mut open = SmallVec::<[(Position, Option<F::Output>); 48]>::new();
     loop {
         let [tag] = reader.array()?;
         if tag == tag::BRANCH {

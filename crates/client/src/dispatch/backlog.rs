@@ -14,6 +14,7 @@
 //!   cell has lately refused eight calls, and refuses at four times the others' odds. It then pauses for
 //!   twice as long after each refusal, up to 2 s, and waits for `repeats.budget`. So do calls to a manager,
 //!   and those of a pool with at most 16 requests.
+//! - The pool lets a sixteenth of the line's wait pass between its frames, and at most 25 ms.
 //! - While f + 1 replicas are refusing, a refusal counts against none of them, a call is hedged twice as late
 //!   and to one replica only, and a pool that chooses replicas by its traffic uses them all.
 
@@ -33,6 +34,11 @@ use super::timers::FEW_REQUESTS;
 const FIRST_CREDIT: f64 = 8192.0;
 /// What they gain together in each second without answers.
 const CREDIT_PER_S: f64 = 500.0;
+/// That goes to one source at a time for this long, or each would be sent a frame for every call.
+const CREDIT_TURN: Duration = Duration::from_millis(20);
+/// A pool leaves this part of its calls' wait in the line between two frames, up to a limit.
+const LINGER_PART: u32 = 16;
+const LINGER_MAX: Duration = Duration::from_millis(25);
 /// What an answer earns a source that has refused a call since that one was sent. A fifth of what it is sent is then refused, so it never runs dry.
 const CREDIT_WHILE_FULL: f64 = 1.25;
 /// What it earns any other, whose calls in flight can then double in each round trip.
@@ -159,12 +165,16 @@ impl Backlog {
 
     /// Returns whether the backlog goes on.
     fn advance(&mut self, now: Time) -> bool {
-        let elapsed = now.since(std::mem::replace(&mut self.counted_at, now));
         if self.is_empty() {
             self.age = Duration::ZERO;
         }
-        let earned = elapsed.as_secs_f64() * CREDIT_PER_S / self.sources.len() as f64;
-        self.add_credit(self.sources_where(|_| true), |_| earned);
+        while now.since(self.counted_at) >= CREDIT_TURN {
+            self.counted_at = self.counted_at + CREDIT_TURN;
+            let turn = self.counted_at.0 / CREDIT_TURN.as_micros() as u64 % self.sources.len() as u64;
+            self.add_credit(NodeSet::only(NodeIndex(turn as u8)), |_| {
+                CREDIT_TURN.as_secs_f64() * CREDIT_PER_S
+            });
+        }
         if now.since(self.halved_at) >= MEMORY {
             self.halved_at = now;
             self.cells.values_mut().chain([&mut self.all_cells]).for_each(Answers::halve);
@@ -178,6 +188,12 @@ impl Backlog {
 }
 
 impl Dispatcher {
+    /// How long requests should gather. A subnet that is full has no CPU for small frames, and its calls wait far longer anyway.
+    pub(crate) fn linger(&self) -> Duration {
+        let age = self.backlogs.values().map(|backlog| backlog.age).max().unwrap_or_default();
+        LINGER_MAX.min(age / LINGER_PART)
+    }
+
     /// The backlog of a call's tenant, if it has one.
     fn backlog_of(&self, work: &Work) -> Option<&Backlog> {
         let Work::Call { call, .. } = work else { return None };

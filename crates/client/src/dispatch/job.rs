@@ -15,6 +15,7 @@ use super::Sources;
 use super::health::{Kind, scramble};
 use super::spares::Tour;
 use super::subscriptions::{Progress, Subscriber};
+use crate::prefetch::prefetch;
 use crate::{Acceptance, CancelToken, Client, Error, Reading, Receipt, Trouble};
 
 /// Called once, from inside the dispatcher, so it should be quick.
@@ -194,7 +195,7 @@ impl Pending {
     pub(super) fn new(now: Time, deadline: Time, serial: u64, work: Work) -> Self {
         Self {
             serial,
-            affinity: work.affinity().unwrap_or(serial),
+            affinity: serial,
             work,
             started: now,
             made: now,
@@ -292,6 +293,39 @@ impl Work {
         if matches!(self, Self::Call { .. }) { Kind::Call } else { Kind::Read }
     }
 
+    /// Asks for the memory that an answer needs.
+    pub(super) fn prefetch(&self) {
+        match self {
+            Self::Call { call, caller, .. } => {
+                prefetch(&call.bytes()[..]);
+                match caller {
+                    Caller::Client { client, done } => {
+                        client.prefetch();
+                        prefetch(&**done);
+                    }
+                    Caller::Relay { listener, .. } => prefetch(&**listener),
+                }
+            }
+            Self::Read { client, ranges, done, .. } => {
+                client.iter().for_each(Client::prefetch);
+                prefetch(&ranges[..]);
+                prefetch(&**done);
+            }
+            _ => {}
+        }
+    }
+
+    /// Asks for what that memory leads to.
+    pub(super) fn prefetch_further(&self) {
+        match self {
+            Self::Call { caller: Caller::Client { client, .. }, .. } => client.prefetch_for_call(),
+            Self::Read { ranges, .. } => {
+                ranges.iter().flat_map(|it| [&it.start[..], &it.end[..]]).for_each(prefetch)
+            }
+            _ => {}
+        }
+    }
+
     /// Whether the call's own bytes show this rejection to be false. A gateway has checked the calls that it relays.
     pub(super) fn disproves(&self, rejection: &Rejection, network: NetworkId) -> bool {
         match (self, rejection) {
@@ -372,7 +406,7 @@ impl Work {
 
     /// A user's calls to one cell go one way, so their nonces arrive in order. So do its reads of the newest height,
     /// so that their heights do.
-    fn affinity(&self) -> Option<u64> {
+    pub(super) fn affinity(&self) -> Option<u64> {
         let of = |user: PublicKey| u64::from_le_bytes(std::array::from_fn(|index| user.0[index]));
         match self {
             Self::Call { call, .. } => Some(of(call.sender()) ^ scramble(call.cell().number.into())),

@@ -53,6 +53,7 @@ impl Dispatcher {
             let mut tags = first.remove();
             // Oldest first, which keeps each user's nonces in order.
             tags.sort_unstable();
+            self.prefetch(tags.iter());
             for tag in tags {
                 if is_live(self.pending.get(&tag))
                     && let Some(pending) = self.pending.remove(&tag)

@@ -104,7 +104,7 @@ impl Dispatcher {
         if self.turns.count_call(now) {
             self.health.usable().iter().for_each(|it| self.outboxes[usize::from(it.0)].push(Request::Hints));
         }
-        let is_first = self.turns.expects_hints(now) && self.turns.is_first(now, pending.affinity);
+        let is_first = self.turns.expects_hints(now) && self.turns.is_first(now, pending.work.affinity()?);
         is_first.then(|| self.take_invitation(now, tag, pending))?
     }
 

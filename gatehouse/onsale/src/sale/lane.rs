@@ -3,6 +3,7 @@
 //! A cell is on one subnet, so each user's calls to it still leave in trace order. And a node hears from a few
 //! threads, not from all of them, so it gets fewer and fuller frames.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use super::ledger::{Ledger, Open};
 use super::ticks::Ticks;
 use super::unheard::Unheard;
 use super::{Part, Sale, Transport};
-use crate::record::{Answer, Call, Outcome, Read, Resend};
+use crate::record::{Answer, Call, Outcome, Read, Resend, View};
 use crate::script::{Cue, Deed};
 use crate::shop::{self, Request};
 use crate::trace::{Op, Sender};
@@ -33,10 +34,10 @@ pub(crate) struct Share {
     pub(crate) site: Option<usize>,
 }
 
-pub(crate) struct Lane<'a> {
+pub(crate) struct Lane<'a, T> {
     sale: &'a Sale<'a>,
     share: Share,
-    transport: &'a dyn Transport,
+    transport: &'a T,
     ledger: Arc<Ledger>,
     unheard: &'a Arc<Unheard>,
     /// The calls that a later event sends again, by their own event, each with the number of its resends to come.
@@ -44,11 +45,11 @@ pub(crate) struct Lane<'a> {
     forger: SecretKey,
 }
 
-impl<'a> Lane<'a> {
+impl<'a, T: Transport> Lane<'a, T> {
     pub(crate) fn new(
         sale: &'a Sale<'a>,
         share: Share,
-        transport: &'a dyn Transport,
+        transport: &'a T,
         ledger: Arc<Ledger>,
         unheard: &'a Arc<Unheard>,
     ) -> Self {
@@ -82,6 +83,8 @@ impl<'a> Lane<'a> {
                 turn.push(cue?);
             }
             turn.iter().for_each(|cue| self.transport.client(cue.user).prefetch());
+            let calls = turn.iter().filter(|cue| matches!(cue.deed, Deed::Call(_)));
+            calls.for_each(|cue| self.transport.client(cue.user).prefetch_for_call());
             for cue in turn.drain(..) {
                 match cue.deed {
                     Deed::Read(section) => self.read(&cue, section),
@@ -99,7 +102,7 @@ impl<'a> Lane<'a> {
         let (seen_height, sent_us) = (client.seen(self.share.subnet).0, self.ledger.clock.now_us());
         let read = Read { event, user, sender, section, due_us, sent_us, seen_height, answer: None };
         let open = self.ledger.open(sender, due_us, read);
-        let done = Box::new(|reading| note_reading(open, reading));
+        let done = |reading| note_reading(open, reading);
         if sender == Sender::Person {
             self.transport.read(user, shelf, done);
         } else {
@@ -133,7 +136,7 @@ impl<'a> Lane<'a> {
         if sender == Sender::Person {
             let (unheard, client) = (self.unheard.clone(), client.clone());
             let done = move |receipt| note_receipt(&unheard, id, &client, receipt);
-            self.transport.send(user, signed, false, Box::new(done));
+            self.transport.send(user, signed, false, done);
         } else {
             self.transport.send_once(user, signed);
         }
@@ -154,7 +157,7 @@ impl<'a> Lane<'a> {
                 let (resend, ledger) = open.parts();
                 resend.outcome = receipt.ok().map(|receipt| learn(&client, ledger, user, &op, &receipt));
             };
-            self.transport.send(user, signed, true, Box::new(done));
+            self.transport.send(user, signed, true, done);
         } else {
             self.transport.send_once(user, signed);
         }
@@ -165,10 +168,23 @@ impl<'a> Lane<'a> {
 fn note_reading(mut open: Open<Read>, reading: Result<CellReading, Error>) {
     let (Ok(reading), (read, ledger)) = (reading, open.parts()) else { return };
     let verified_us = ledger.clock.now_us();
-    match shop::view(&reading, read.section.is_some()) {
-        Ok(view) => read.answer = Some(Answer { verified_us, at: (&reading).into(), view }),
+    let at = (&reading).into();
+    match view(reading, read.section.is_some()) {
+        Ok(view) => read.answer = Some(Answer { verified_us, at, view }),
         Err(error) => ledger.fail(error.context(format!("event {} read nonsense", read.event))),
     }
+}
+
+/// Looks that have shared a proof are answered one after another, and a full seat map takes long to sum up.
+fn view(reading: CellReading, is_look: bool) -> Result<View> {
+    thread_local!(static LAST_LOOK: RefCell<Option<(CellReading, View)>> = const { RefCell::new(None) });
+    if !is_look {
+        return shop::view(&reading, false);
+    }
+    LAST_LOOK.with_borrow_mut(|last| match last {
+        Some((same, view)) if *same == reading => Ok(view.clone()),
+        _ => shop::view(&reading, true).inspect(|view| *last = Some((reading, view.clone()))),
+    })
 }
 
 fn note_receipt(unheard: &Unheard, id: CallId, client: &Client, receipt: Result<Receipt, Error>) {

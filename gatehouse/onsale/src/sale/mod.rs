@@ -27,7 +27,7 @@ use tess_cluster::Cluster;
 use tokio::runtime::{self, LocalOptions};
 use tokio::sync::{oneshot, watch as signal};
 use transport::Pooled;
-pub(crate) use transport::Transport;
+pub(crate) use transport::{Then, Transport};
 pub(crate) use unheard::Unheard;
 
 use crate::buyers::{Buyers, Player};

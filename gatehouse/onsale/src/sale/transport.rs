@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tess_client::dispatch::Done;
-use tess_client::{CellReading, Client, ConnectionPool, Receipt};
+use tess_client::{CellReading, Client, ConnectionPool, Error, Receipt};
 use tess_protocol::{NodeId, NodeIndex, SignedCall, SubnetId, Time};
 
 use crate::shop::{Shelf, Shop};
@@ -12,18 +11,23 @@ use crate::shop::{Shelf, Shop};
 /// A bot's read is asked once, and forgotten after this.
 const BOT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// What is done with an answer.
+pub(crate) trait Then<T>: FnOnce(Result<T, Error>) + Send + 'static {}
+
+impl<T, F: FnOnce(Result<T, Error>) + Send + 'static> Then<T> for F {}
+
 /// Carries users' requests. None of its methods waits.
 pub(crate) trait Transport {
     fn client(&self, user: u32) -> &Client;
 
     /// Keeps trying until it has an answer.
-    fn read(&self, user: u32, shelf: Shelf, done: Done<CellReading>);
+    fn read(&self, user: u32, shelf: Shelf, done: impl Then<CellReading>);
 
     /// A bot's read, which is never retried.
-    fn read_once(&self, user: u32, shelf: Shelf, done: Done<CellReading>);
+    fn read_once(&self, user: u32, shelf: Shelf, done: impl Then<CellReading>);
 
     /// Keeps trying until it has the last verdict. A resend starts somewhere other than the original did.
-    fn send(&self, user: u32, call: SignedCall, is_resend: bool, done: Done<Receipt>);
+    fn send(&self, user: u32, call: SignedCall, is_resend: bool, done: impl Then<Receipt>);
 
     /// A bot's or a forger's call, whose outcome is not awaited.
     fn send_once(&self, user: u32, call: SignedCall);
@@ -50,11 +54,11 @@ impl Transport for Pooled<'_> {
         self.shop.user(user)
     }
 
-    fn read(&self, user: u32, shelf: Shelf, done: Done<CellReading>) {
+    fn read(&self, user: u32, shelf: Shelf, done: impl Then<CellReading>) {
         self.pool.read_cell_then(self.client(user), shelf.cell, &shelf.keys(), done);
     }
 
-    fn read_once(&self, user: u32, shelf: Shelf, done: Done<CellReading>) {
+    fn read_once(&self, user: u32, shelf: Shelf, done: impl Then<CellReading>) {
         let replica = NodeIndex(fastrand::u8(..self.shop.world.nodes));
         let (pool, client) = (self.pool.with_timeout(BOT_TIMEOUT), self.client(user).clone());
         tokio::spawn(
@@ -62,7 +66,7 @@ impl Transport for Pooled<'_> {
         );
     }
 
-    fn send(&self, user: u32, call: SignedCall, is_resend: bool, done: Done<Receipt>) {
+    fn send(&self, user: u32, call: SignedCall, is_resend: bool, done: impl Then<Receipt>) {
         if is_resend {
             self.pool.resend_then(self.client(user), call, done);
         } else {
