@@ -124,6 +124,7 @@ impl BlockContext {
         // They lie in the order of their batches. A call is asked for two rounds ahead, and its bytes one.
         let mut ahead =
             [1, 2].map(|rounds| calls.iter().skip(rounds * PREFETCHED_KEYS).map(|call| call.signed));
+        calls.iter().take(PREFETCHED_KEYS).for_each(|call| prefetch_call(call.signed));
         for calls in calls.chunks(PREFETCHED_KEYS) {
             self.prefetch_calls(calls.iter().map(|call| call.signed));
             for &call in calls {
