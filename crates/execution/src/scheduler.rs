@@ -61,15 +61,6 @@ pub(crate) fn spend(runner: &mut Runner, waves: &mut Waves, wide: Vec<TenantCall
         }
     }
     let mut scheduler = Scheduler::with_backlogs(runner.ctx());
-    if *tess_routing::FUSED_CALLS > 0 {
-        for calls in wide {
-            scheduler.run(runner, gas_max);
-            scheduler.someone_is_waiting = false;
-            runner.ctx().accept_calls(&calls);
-        }
-        scheduler.run(runner, gas_max);
-        return;
-    }
     wide.into_iter().for_each(|calls| scheduler.await_wide_turn(runner.ctx(), calls));
     while let Some(calls) = scheduler.run(runner, gas_max) {
         scheduler.give_wide_turn(runner, waves, calls, gas_max);

@@ -45,7 +45,3 @@ pub use streams::outbox::{StreamHead, messages_in};
 pub use streams::realign::{RealignQuestion, certified_witness};
 pub use streams::stamps::{Stamp, Stamps};
 pub use typed_name::{AnswerType, TypedName};
-
-/// An experiment: how many calls are accepted before their cells run. See journal/fewer-steps.md.
-pub static FUSED_CALLS: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("K").map_or(0, |it| it.parse().unwrap()));

@@ -104,15 +104,6 @@ impl BlockContext {
                 let to_manager = calls.extract_if(.., |call| call.number == 0).collect();
                 left.push(TenantCalls { tenant, subnet, calls: std::mem::replace(&mut calls, to_manager) });
             }
-            if *crate::FUSED_CALLS > 0 && calls.iter().all(|call| call.number > 0) {
-                for of_cell in calls.chunk_by(|a, b| a.number == b.number) {
-                    match left.last_mut().filter(|it| it.calls.len() < *crate::FUSED_CALLS) {
-                        Some(last) => last.calls.extend(of_cell),
-                        None => left.push(TenantCalls { tenant, subnet, calls: of_cell.to_vec() }),
-                    }
-                }
-                continue;
-            }
             self.accept_within(&TenantCalls { tenant, subnet, calls }, budget(tenant));
         }
         left
