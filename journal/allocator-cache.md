@@ -25,9 +25,11 @@ That is too noisy, so we also counted samples within each node. With both, the a
 Without the prefetch that share was 3.6% against 3.1%, and the node took 1% more.
 **So the gain is about 2% of a node's CPU, or 1 µs a call.** The drivers use the same allocator, which was not measured apart.
 
+mimalloc takes a slower way for each block of over 1 KiB. Keeping six of each size up to 16 KiB took the share from 3.4% to 2.7%, in one sale, or another 0.3 µs. Keeping 200 small ones in place of 32 changed nothing.
+
 ## What it costs
 
-- A thread keeps at most 207 KiB, and gives it back when it ends.
+- A thread keeps at most 800 KiB, and gives it back when it ends.
 - A crate of `unsafe` code, of about 100 lines. It relies on each block being freed with its own layout, as Rust requires and mimalloc mostly forgave.
 - The prefetch reads the link that mimalloc has left in the block, in two instructions of x86-64 assembly. Were that link to go, the prefetch would be useless but harmless.
 

@@ -16,12 +16,17 @@ use mimalloc::MiMalloc;
 pub use settings::tune_allocator;
 
 /// These are mimalloc's own, so rounding up to one wastes nothing.
-const SIZES: [usize; 20] =
-    [16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 640, 768, 896, 1024];
+const SIZES: [usize; 36] = [
+    16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 640, 768, 896, 1024, 1280,
+    1536, 1792, 2048, 2560, 3072, 3584, 4096, 5120, 6144, 7168, 8192, 10240, 12288, 14336, 16384,
+];
 const SMALL_BYTES_MAX: usize = SIZES[SIZES.len() - 1];
 const ALIGNMENT: usize = 16;
-/// A thread keeps so many blocks of each size, which is 207 KiB at most.
-const KEPT_BLOCKS_MAX: u8 = 32;
+
+/// How many blocks of this size a thread keeps. That is under 800 KiB of all sizes together.
+const fn kept_blocks_max(bytes: usize) -> u8 {
+    if bytes <= 1024 { 32 } else { 6 }
+}
 
 /// The index in [`SIZES`] for each multiple of the alignment.
 const INDEXES: [u8; SMALL_BYTES_MAX / ALIGNMENT + 1] = {
@@ -106,7 +111,7 @@ impl Cache {
     fn open(&self) {
         self.has_opened.set(true);
         if FLUSH.try_with(|_| ()).is_ok() {
-            self.room.iter().for_each(|room| room.set(KEPT_BLOCKS_MAX));
+            self.room.iter().zip(SIZES).for_each(|(room, bytes)| room.set(kept_blocks_max(bytes)));
         }
     }
 }

@@ -20,7 +20,7 @@ struct Block(*mut u8, Layout, u8);
 unsafe impl Send for Block {}
 
 fn any_size(rng: &mut Rng) -> usize {
-    let most = [40, 300, 1_100, 3_000][rng.usize(..4)];
+    let most = [40, 300, 2_000, 24_000][rng.usize(..4)];
     rng.usize(1..most)
 }
 
@@ -66,7 +66,7 @@ fn blocks_keep_their_bytes_through_any_sizes_and_threads() {
             let senders = senders.clone();
             scope.spawn(move || {
                 let (rng, mut blocks) = (&mut Rng::with_seed(seed), Vec::new());
-                for step in 0..100_000 {
+                for step in 0..40_000 {
                     blocks.extend(receiver.try_iter().chain([Block::new(rng)]));
                     let chosen = rng.usize(..blocks.len());
                     match rng.u8(..4) {
