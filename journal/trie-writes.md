@@ -46,3 +46,8 @@ We had guessed that missed translations were the limit, since the samples lie on
 ## What is left
 
 Every written bucket is read, copied and hashed whole, and the root's definition fixes its size. Writes cannot be put off until the commit, where they could be sorted and streamed, since gas depends on the depth of each key at that moment.
+
+## Cold state
+
+Two sales of `--subnets 1 --nodes 4 --scale 0.05 --cell-kib 20 --live --cold --memory-mib 32 --width 4` had these changes and [streamed checkpoints](streamed-checkpoints.md) on two nodes, and neither on the others, each way round.
+A call took 126 and 130 µs with them, and 127 and 128 without. So they neither gain nor cost there. Both passed the checker.

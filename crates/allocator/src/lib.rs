@@ -4,6 +4,7 @@
 //! one before. A thread that wakes with cold caches therefore misses on most allocations. Here it gets the block that it freed last,
 //! and the next is fetched ahead. See journal/allocator-cache.md.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 #![allow(unsafe_code, reason = "an allocator cannot do without")]
 
 mod settings;
