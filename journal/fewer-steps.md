@@ -46,6 +46,16 @@ No row, message or price has changed. A cell that is built again uses a little l
 **On real nodes,** version 19 as it began ran on two nodes of each subnet, and the same with these changes on the other two (`--subnets 8 --nodes 4 --scale 0.25 --seed 7`, one run). All had the new cells.
 The thread took 18.1 µs a call against 19.8. A quorum needed both kinds of node to agree on every root, and the record passed.
 
+**On other loads,** old and new ran side by side three times. These are µs of CPU for a call in the benchmark.
+
+| Load | Arguments | Before | After |
+|---|---|---|---|
+| Four calls a block | `0.02 30 30 1 5 1 1 0 8` | 56.8, 49.0, 58.6 | 53.7, 46.7, 54.8 |
+| Half of the calls to one cell | `0.1 20 100 1 5 1 1 3000 1` | 8.3, 8.8, 8.3 | 7.1, 7.7, 7.0 |
+| Width 4 | `0.4 5 80 1 1 4 4 0 1` | 11.4, 14.5, 14.7 | 9.5, 13.6, 12.2 |
+
+By the first row a block with seven streams costs about 0.15 ms by itself, which is 2% of one in half of the launch. So we left that alone.
+
 ## What did not pay
 
 | | Result | |
