@@ -5,6 +5,8 @@
 //!
 //! `sdk/typescript/src/query/rows.ts` does the same.
 
+use std::collections::BTreeMap;
+
 use tess_protocol::keys::{KeyRange, Limit};
 
 /// Of the keys and values that a query may need.
@@ -32,6 +34,8 @@ pub struct Rows {
     needed_bytes: usize,
     /// Whether rows have been dropped. Guesses have then been wasteful, so only a walk is given more than it lacks.
     has_dropped: bool,
+    /// By map, how many of its rows a run had used when one last reached on in it.
+    used_before: BTreeMap<Vec<u8>, u32>,
     missed: Vec<Wanted>,
     guesses: usize,
     /// The indices of the segment and the row that this run has last found.
@@ -265,7 +269,8 @@ impl Rows {
     }
 
     /// A run that has used some of a map and lacks more may be going through it, key by key or range by range. So its first
-    /// miss there reaches on towards the map's end.
+    /// miss there reaches on towards the map's end. It reaches far only if the last round has got it far, since a run that hops
+    /// about a large map would otherwise fetch hundreds of rows for each that it uses.
     fn miss(&mut self, mut range: KeyRange) {
         self.guesses += 1;
         let is_new = |map: &KeyRange| !self.missed.iter().any(|it| it.range.start.starts_with(&map.start));
@@ -276,7 +281,9 @@ impl Rows {
         let may_reach_on = |map: &KeyRange| !self.has_dropped || self.segments_in(map).any(adjoins);
         if let Some(map) = map_of(&range.start).filter(is_new).filter(may_reach_on) {
             let counts = self.segments_in(&map).filter_map(Segment::used_rows).map(|(_, rows)| rows.max(1));
-            used = counts.sum();
+            let all: u32 = counts.sum();
+            let gained = all.saturating_sub(self.used_before.insert(map.start.clone(), all).unwrap_or(0));
+            used = all.min(gained.max(1).saturating_pow(2));
             match range.limit.is_backwards {
                 _ if used == 0 => {}
                 true => range.start = map.start,
@@ -303,4 +310,36 @@ fn bytes_of((key, value): &Row) -> usize {
 /// All keys of the map that has this one.
 fn map_of(key: &[u8]) -> Option<KeyRange> {
     key.iter().position(|byte| *byte == b'/').map(|slash| KeyRange::under(key[..=slash].into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads the rows of these numbers in a map of 500,000, one after another. Returns the rounds, and the rows that were fetched.
+    fn follow(numbers: &[u32]) -> (u32, u32) {
+        let key = |number: u32| [&b"map/"[..], &number.to_be_bytes()].concat();
+        let (mut rows, mut rounds, mut fetched) = (Rows::default(), 0, 0);
+        loop {
+            rows.begin_run();
+            let lacks = |number: &&u32| (rows.get(&key(**number)).is_none(), rows.guesses).1 > 0;
+            let Some(&first) = numbers.iter().find(lacks) else { return (rounds, fetched) };
+            let range = rows.take_missed().remove(0).range;
+            let all = (first..500_000).map(key).take_while(|key| *key < range.end);
+            let page = Vec::from_iter(all.take(range.limit.entries as usize).map(|key| (key, vec![0])));
+            (rounds, fetched) = (rounds + 1, fetched + page.len() as u32);
+            rows.add(&range, page, false);
+        }
+    }
+
+    /// Bug 4541.
+    #[test]
+    fn a_run_that_hops_about_a_map_is_given_few_rows_and_one_that_goes_through_it_ever_more() {
+        let hops = std::iter::successors(Some(1u64), |it| Some((it * 110_351 + 12_345) % 499_979));
+        let (_, fetched) = follow(&Vec::from_iter(hops.take(150).map(|it| it as u32)));
+        assert!(fetched < 15_000, "{fetched}");
+
+        let (rounds, _) = follow(&Vec::from_iter(0..100_000));
+        assert!(rounds <= 6, "{rounds}");
+    }
 }

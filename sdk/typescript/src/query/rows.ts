@@ -1,7 +1,7 @@
 // What is known of one cell's store at one height, and what a run has used of that or has lacked. Keys are the cell's own.
 // crates/execution/src/query/rows.rs does the same, and says why.
 
-import { compare, equal } from "../bytes.ts";
+import { compare, equal, toHex } from "../bytes.ts";
 import { under } from "../keys.ts";
 import type { Entry, KeyRange } from "../witness.ts";
 
@@ -32,6 +32,8 @@ export class Rows {
   #neededBytes = 0;
   /** Whether rows have been dropped. Guesses have then been wasteful, so only a walk is given more than it lacks. */
   #hasDropped = false;
+  /** By map, how many of its rows a run had used when one last reached on in it. */
+  readonly #usedBefore = new Map<string, number>();
   /** In order, and without overlaps. */
   #segments: Segment[] = [];
   /** Where this run has last found a row. */
@@ -165,7 +167,7 @@ export class Rows {
     return undefined;
   }
 
-  /** A run's first miss in a map of which it has used some reaches on towards the map's end. */
+  /** A run's first miss in a map of which it has used some reaches on towards the map's end, and far if the last round has got it far. */
   #miss({ start, end, reverse }: Directed): void {
     this.#guesses++;
     const map = mapOf(start);
@@ -174,6 +176,9 @@ export class Rows {
     const adjoins = (it: Segment) => (reverse ? equal(it.start, end) : equal(it.end, start));
     if (isNew && (!this.#hasDropped || this.#segmentsIn(map).some(adjoins))) {
       for (const segment of this.#segmentsIn(map)) used += segment.used ? Math.max(usedRows(segment), 1) : 0;
+      const gained = used - (this.#usedBefore.get(toHex(map.start)) ?? 0);
+      this.#usedBefore.set(toHex(map.start), used);
+      used = Math.min(used, Math.max(gained, 1) ** 2);
       if (used > 0) [start, end] = reverse ? [map.start, end] : [start, max(end, map.end)];
     }
     const isSame = (it: Wanted) => it.reverse === reverse && equal(it.start, start) && equal(it.end, end);
