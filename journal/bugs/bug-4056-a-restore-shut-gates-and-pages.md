@@ -23,4 +23,8 @@ A page now notes the time of the last block that it has heard of. After a silenc
 
 **What is left.** The gaps rest on the nodes' dates, so clocks that hide the pause hide it from such a page. A gate whose last 3 s alone were lost may not be told either.
 
-**The test of what is left** is "open bug: a page is not told of a restore whose pause slow clocks hide".
+## Without clocks
+
+A page now notes the height of its last block too, and asks whether the chain records a restore above it. That also covers a gate that lost only the scans after that block. A silence counts by the device's clock as well as the nodes'. While the subnet only suspects a restore, the page asks again each second.
+
+**Tests.** The last three of `restore-notice.test.ts`. **Cost.** Two more rows in that read. A page is told of a restore even if it has lost nothing by it.

@@ -38,7 +38,7 @@ startPage("gate", ({ session }) => {
   );
   watchForRestores(session, () => ({
     isCutOff: watch.seen?.isStale ?? true,
-    timeUs: watch.heardUs,
+    ...watch.heard,
     hasStake: true,
   }));
   let turnstile: Turnstile | undefined;

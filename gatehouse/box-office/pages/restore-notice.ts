@@ -2,7 +2,7 @@
 
 import { toHex } from "@tessellate/client";
 import { html, nothing, type TemplateResult } from "lit-html";
-import { isRestored, lacksBlockAt } from "../shared/restores.ts";
+import { isRestored, wasRestoredSince } from "../shared/restores.ts";
 import { sleep, type Session } from "../shared/session.ts";
 
 /** How many restores this browser has gone back for, and how many of those its user has been told of. */
@@ -11,7 +11,7 @@ const LOOK_AFTER_MS = { least: 5_000, most: 60_000 };
 const LAST_BLOCK_ITEM = "gatehouse.last-block";
 const NOTE_EVERY_MS = 1_000;
 /** A page that is live hears of a block more often, and no subnet is restored as quickly. */
-const SILENCE_US_MIN = 5_000_000;
+const SILENCE_MS_MIN = 5_000;
 
 export function restoreCount(): number {
   return Number(localStorage.getItem(COUNT_ITEM));
@@ -22,6 +22,7 @@ export interface Heard {
   isCutOff: boolean;
   /** Of the last block, or 0. */
   timeUs: number;
+  height: number;
   /** Whether a restore may matter to its user. Others make no read for one, since a whole crowd would. */
   hasStake: boolean;
 }
@@ -47,18 +48,27 @@ export function watchForRestores(session: Session, heard: () => Heard): void {
   );
 }
 
-/** Notes the block that the page has heard of. After a silence, it first checks that the chain still has the one that it replaces. */
+/** Earlier releases noted neither the height nor the device's time. */
+type Noted = Pick<Heard, "timeUs" | "hasStake"> & { height?: number; atMs?: number };
+
+/**
+ * Notes the block that the page has heard of. After a silence, it first checks that no restore has followed the one that it replaces.
+ * Either the nodes' clocks or the device's may hide that silence.
+ */
 async function isLastBlockLost(
   { cell, key, welcome }: Session,
-  { timeUs, hasStake }: Heard,
+  { timeUs, height, hasStake }: Heard,
   count: number,
 ): Promise<boolean> {
   const item = `${LAST_BLOCK_ITEM}.${welcome.network.id}.${toHex(key)}.${count}`;
-  const last: Omit<Heard, "isCutOff"> | null = JSON.parse(localStorage.getItem(item) ?? "null");
+  const last: Noted | null = JSON.parse(localStorage.getItem(item) ?? "null");
   if (timeUs <= (last?.timeUs ?? 0)) return false;
-  const needsCheck = last && (last.hasStake || hasStake) && timeUs - last.timeUs > SILENCE_US_MIN;
-  if (needsCheck && (await lacksBlockAt(cell, last.timeUs))) return true;
-  localStorage.setItem(item, JSON.stringify({ timeUs, hasStake }));
+  const atMs = Date.now();
+  if (last && (last.hasStake || hasStake)) {
+    const silenceMs = Math.max((timeUs - last.timeUs) / 1000, Math.abs(atMs - (last.atMs ?? atMs)));
+    if (silenceMs > SILENCE_MS_MIN && (await wasRestoredSince(cell, last))) return true;
+  }
+  localStorage.setItem(item, JSON.stringify({ timeUs, height, hasStake, atMs } satisfies Noted));
   return false;
 }
 

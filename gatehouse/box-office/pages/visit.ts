@@ -89,7 +89,7 @@ export class Visit {
     const { holder, account } = this.#follower;
     return {
       isCutOff: this.isStale || this.account === undefined,
-      timeUs: (this.account ? account : holder).heardUs,
+      ...(this.account ? account : holder).heard,
       hasStake: !!this.account?.placed.length || this.isSignedOut,
     };
   }

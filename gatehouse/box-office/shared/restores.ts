@@ -1,5 +1,5 @@
 // How a client tells a restore from a backup from an outage. It never reads below a height that it has seen, so at first it hears
-// nothing. Once the new chain has passed that height, only the chain's time gaps show what was lost.
+// nothing. Once the new chain has passed that height, only the chain's own record shows the restore.
 
 import { Cell, Client, keys, only, Reader } from "@tessellate/client";
 import { EventCell } from "./event-cell.ts";
@@ -34,11 +34,25 @@ export async function isRestored(
   }
 }
 
-/** Whether the subnet's chain is proved to have no block of that time. */
-export async function lacksBlockAt({ client, id }: Cell<EventCell>, timeUs: number): Promise<boolean> {
-  const { pages } = await client.read(id.subnet, [only(keys.timeGaps())]);
-  return pages[0].entries.some(({ value }) => {
-    const gaps = new Reader(value);
-    return gaps.list(() => [gaps.u64(), gaps.u64()]).some(([from, to]) => from < timeUs && timeUs < to);
-  });
+/**
+ * Whether the subnet is proved to have been restored since it had that block. It fails while the subnet cannot yet tell.
+ *
+ * A fork is the chain's record of a restore, and rests on no clock. A time gap also shows data folders that went back by copy.
+ */
+export async function wasRestoredSince(
+  { client, id }: Cell<EventCell>,
+  { height = Infinity, timeUs }: { height?: number; timeUs: number },
+): Promise<boolean> {
+  const rows = [keys.timeGaps(), keys.forks(), keys.suspectedRestore()];
+  const { pages } = await client.read(id.subnet, rows.map(only));
+  const [gaps, forks, suspicion] = pages.map((page) => page.entries.at(0)?.value);
+  if (pairsIn(gaps).some(([from, to]) => from < timeUs && timeUs < to)) return true;
+  if (pairsIn(forks).some(([, highest]) => highest > height)) return true;
+  if (suspicion?.[0] === 0) throw new Error("the subnet cannot yet tell whether it has been restored");
+  return false;
+}
+
+function pairsIn(row: Uint8Array | undefined): (number | bigint)[][] {
+  const reader = row && new Reader(row);
+  return reader?.list(() => [reader.u64(), reader.u64()]) ?? [];
 }

@@ -6,8 +6,8 @@ const SILENCE_MS_MAX = 5_000;
 /** The newest certified state of one subject at a time. */
 export class Watch<T> {
   seen?: Seen<T>;
-  /** The time of the last block that it has heard of. */
-  heardUs = 0;
+  /** The last block that it has heard of. */
+  heard: Pick<Stamp, "height" | "timeUs"> = { height: 0, timeUs: 0 };
   /** The last height at which `seen` was shown to hold. */
   #height = 0;
   #current?: { subject: unknown; everyMs: number; stop: AbortController };
@@ -69,7 +69,7 @@ export class Watch<T> {
   }
 
   #hear(seen: Seen<T>, { height, timeUs }: Stamp): void {
-    this.heardUs = timeUs;
+    this.heard = { height, timeUs };
     this.#show(seen, height);
   }
 

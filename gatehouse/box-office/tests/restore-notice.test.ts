@@ -8,35 +8,57 @@ import type { Session } from "../shared/session.ts";
 
 const LOST_US = 1_800_000_000_000_000;
 
-/** The restored chain's first block is dated `laterUs` after the lost one. */
-async function isTold(t: TestContext, laterUs: number): Promise<boolean> {
+const LOST_HEIGHT = 500;
+
+function listOf(...pair: number[]): Uint8Array {
+  const row = Buffer.alloc(20);
+  row.writeUInt32LE(1);
+  pair.forEach((it, at) => row.writeBigUInt64LE(BigInt(it), 4 + 8 * at));
+  return new Uint8Array(row);
+}
+
+/** The page hears of one block, and a minute later of another, which is dated `laterUs` after it. */
+async function isTold(
+  t: TestContext,
+  laterUs: number,
+  ...states: { gaps?: Uint8Array; forks?: Uint8Array; suspicion?: Uint8Array }[]
+): Promise<boolean> {
   const items = new Map<string, string>();
   const localStorage = { getItem: (name: string) => items.get(name) ?? null, setItem: items.set.bind(items) };
   for (const [name, value] of Object.entries({ localStorage, location: { reload() {} } }))
     Object.defineProperty(globalThis, name, { value, configurable: true });
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  const gaps = Buffer.alloc(20);
-  gaps.writeUInt32LE(1);
-  gaps.writeBigUInt64LE(BigInt(LOST_US - 60_000_000), 4);
-  gaps.writeBigUInt64LE(BigInt(LOST_US + laterUs), 12);
-  const client = { read: async () => ({ pages: [{ entries: [{ value: new Uint8Array(gaps) }] }] }) };
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  let state = states[0];
+  const page = (value?: Uint8Array) => ({ entries: value ? [{ value }] : [] });
+  const client = { read: async () => ({ pages: [state.gaps, state.forks, state.suspicion].map(page) }) };
   const session = { cell: { client, id: {} }, key: new Uint8Array(32), welcome: { network: { id: "00" } } };
-  const heard = { isCutOff: false, hasStake: true, timeUs: 0 };
+  const heard = { isCutOff: false, hasStake: true, timeUs: LOST_US, height: LOST_HEIGHT };
+  const wait = (ms: number) => (t.mock.timers.tick(ms), setImmediate());
 
   watchForRestores(session as unknown as Session, () => heard);
-  for (heard.timeUs of [LOST_US, LOST_US + laterUs]) {
-    t.mock.timers.tick(1_000);
-    await setImmediate();
-  }
+  await wait(1_000);
+  await wait(60_000);
+  Object.assign(heard, { timeUs: LOST_US + laterUs, height: 2 * LOST_HEIGHT });
+  for (state of states) await wait(1_000);
   return restoreCount() > 0;
 }
 
 // Bug 4056.
 test("a page is told of a restore whose pause the clocks show", async (t) => {
-  assert(await isTold(t, 6_000_000));
+  assert(await isTold(t, 6_000_000, { gaps: listOf(LOST_US - 60_000_000, LOST_US + 6_000_000) }));
 });
 
-// What is left of bug 4056.
-test("open bug: a page is not told of a restore whose pause slow clocks hide", async (t) => {
-  assert(!(await isTold(t, 4_000_000)));
+test("and of one whose pause slow clocks hide, once the subnet is sure of it", async (t) => {
+  const forks = listOf(LOST_HEIGHT - 90, LOST_HEIGHT + 1);
+  assert(await isTold(t, 4_000_000, { suspicion: Uint8Array.of(0) }, { forks }));
+});
+
+test("and of one that has lost only what the page did after its last block", async (t) => {
+  const [gaps, forks] = [listOf(LOST_US + 1, LOST_US + 60_000_000), listOf(LOST_HEIGHT + 2, LOST_HEIGHT + 2)];
+  assert(await isTold(t, 60_000_000, { gaps, forks }));
+});
+
+test("but not of a mere outage, nor of a restore from before its last block", async (t) => {
+  const [gaps, forks] = [listOf(LOST_US, LOST_US + 60_000_000), listOf(LOST_HEIGHT, LOST_HEIGHT)];
+  assert(!(await isTold(t, 60_000_000, { gaps, forks })));
 });

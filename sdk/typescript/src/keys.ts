@@ -26,6 +26,7 @@ export const keys = {
   retired: (cell: CellId) => join([1, 0x14], bigEndian(cell.tenant, 2), bigEndian(cell.number, 4)),
   nextMember: (tenant: number) => join([1, 0x15], bigEndian(tenant, 2)),
   timeGaps: () => join([0, 1]),
+  forks: () => join([0, 2, 2]),
   /** Followed by a maker's index. */
   latestIncarnations: () => join([0, 2, 0]),
   epoch: () => join([6, 3]),
