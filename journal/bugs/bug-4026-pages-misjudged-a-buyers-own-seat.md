@@ -9,3 +9,9 @@
 **Tests.** "a buyer is not told that their own seat is someone else's, or that its hold has lapsed", and "a page that rests says how old its account is…".
 
 **What is left.** The storefront's first wording stands until the next update shows the ticket, which is under a second.
+
+## Before the next update
+
+Both messages claimed more than the page knew. A refusal does not say who has the seat, so it now reads "6A could no longer be had". A lapse is told only once a certified account from after it shows no purchase under way.
+
+**Test.** "nor before the page has heard who has the seat". **Cost.** A lapse is told up to 2 s later, and not while the wallet's subnet is down.

@@ -12,4 +12,14 @@
 | No purchase until the code is saved | It puts a step between a hold and its purchase, while the hold runs out, and a buyer can claim to have saved it |
 | Download the code unasked | It leaves the secret on a shared computer, and phones ask first |
 
-**Test.** "open bug: a buyer who has taken no code loses the account when the browser deletes the site's data".
+No server can set a cookie that it does not know, and Safari ends those that a script sets after the same week. So the shop could always play the wiped browser's part, and only a step by the buyer is left.
+
+## The first purchase saves the code
+
+Buying is such a step. The basket now says that the first purchase also saves the recovery code as a file, and the tap does both, the order first. That is asked for, and takes no time from the hold.
+
+**Test.** "a buyer who has asked for no code gets the account back with the file that came with the first ticket". It clears cookies too. Only Chromium was run.
+
+**Cost.** A file with a secret stays on the computer. The code has then left the page, so each later order reads its nonce first, which is one round trip.
+
+**What is left.** A buyer who is only given tickets taps nothing, and browsers allow no download without a tap. A buyer may also decline or delete the file. "open bug: a buyer who has only been given a ticket…" shows the first.

@@ -6,7 +6,7 @@ import { repeat } from "lit-html/directives/repeat.js";
 import type { Live } from "./live.ts";
 import { loginPanel, signedOut } from "./login-panel.ts";
 import type { Login } from "./login.ts";
-import { recoveryOffer, recoveryPanel } from "./recovery-panel.ts";
+import { downloadCode, recoveryOffer, recoveryPanel } from "./recovery-panel.ts";
 import type { Recovery } from "./recovery.ts";
 import { seatMap } from "./seat-map.ts";
 import type { Receipt, Shop } from "./shop.ts";
@@ -100,6 +100,7 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
   const leftS = Math.floor(Math.min(...holds.map((hold) => hold.leftS)));
   const place = (op: "buy" | "release"): void => {
     shop.place({ op, section, seats });
+    if (op === "buy" && !recovery.isShared) downloadCode(recovery);
     // The button goes with the hold, and the focus would fall back to the top of the page.
     document.getElementById("latest")?.focus({ preventScroll: true });
   };
@@ -114,6 +115,7 @@ function basket(shop: Shop, recovery: Recovery): TemplateResult {
       </button>
       <button class="quiet" @click=${() => place("release")}>Release</button>
     </div>
+    ${recovery.isShared ? nothing : html`<p class="hint">Buying also saves your recovery code as a file. Keep it secret.</p>`}
   `;
   const elsewhere = (hold: ReturnType<Shop["holdsElsewhere"]>[number]): TemplateResult =>
     html`<p class="hint elsewhere">

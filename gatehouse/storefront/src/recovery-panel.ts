@@ -4,6 +4,25 @@ import { html, nothing, type TemplateResult } from "lit-html";
 import type { Recovery } from "./recovery.ts";
 import type { Shop } from "./shop.ts";
 
+const FILE_NAME = "gatehouse-recovery-code.txt";
+
+function fileWith(code: string): string {
+  return `data:text/plain,${encodeURIComponent(`${code}\n`)}`;
+}
+
+/** A file outlasts the browser's data for the site. */
+export function downloadCode(recovery: Recovery): void {
+  try {
+    Object.assign(document.createElement("a"), {
+      download: FILE_NAME,
+      href: fileWith(recovery.takeCode()),
+    }).click();
+  } catch (error) {
+    // A browser whose store is full has not placed the order either, and the next purchase tries again.
+    if (!(error instanceof DOMException)) throw error;
+  }
+}
+
 /** For a buyer who has tickets, and has not saved the code. */
 export function recoveryOffer(recovery: Recovery): TemplateResult {
   const show = (): void => {
@@ -35,9 +54,7 @@ function shownCode(recovery: Recovery, code: string): TemplateResult {
     </p>
     <code id="code" translate="no">${code}</code>
     <div class="actions">
-      <a download="gatehouse-recovery-code.txt" href="data:text/plain,${encodeURIComponent(`${code}\n`)}"
-        >Download</a
-      >
+      <a download=${FILE_NAME} href=${fileWith(code)}>Download</a>
       <button class="quiet" @click=${() => recovery.confirmSaved()}>I have saved it</button>
     </div>`;
 }

@@ -59,9 +59,14 @@ export class Recovery {
   }
 
   show(): void {
-    if (!this.isShared) this.store.setItem(this.#stageName, "shown");
-    this.code = recoveryCode(this.networkId, this.keys.secretKey);
+    this.code = this.takeCode();
     this.changed();
+  }
+
+  /** For a code that is about to leave the page. */
+  takeCode(): string {
+    if (!this.isShared) this.store.setItem(this.#stageName, "shown");
+    return recoveryCode(this.networkId, this.keys.secretKey);
   }
 
   confirmSaved(): void {

@@ -205,9 +205,11 @@ export class Shop {
       .filter(({ section, leftS }) => section !== this.section && leftS > 0);
   }
 
-  /** Those that have run out lately, but not if another tab has bought the seat or held it again. */
+  /** Those that have run out lately. Only an account from after that, with no purchase under way, shows that no other tab has bought the seat. */
   lapsedHolds(): Hold[] {
-    return this.#openHolds.filter((it) => -LAPSE_TOLD_US < this.#usUntil(it) && this.#usUntil(it) <= 0);
+    const { value, stamp } = this.account;
+    const isOver = (it: Hold) => value?.buying === 0 && it.untilUs <= stamp!.timeUs;
+    return this.#openHolds.filter((it) => -LAPSE_TOLD_US < this.#usUntil(it) && isOver(it));
   }
 
   get #openHolds(): Hold[] {

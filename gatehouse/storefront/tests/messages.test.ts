@@ -104,6 +104,35 @@ test("a buyer is not told that their own seat is someone else's, or that its hol
   assert.doesNotMatch(await tab.page.innerText("#basket"), /lapsed/);
 });
 
+// Bug 4026. The page's clock stands for the moment before an update, when the seat may have been bought elsewhere.
+test("nor before the page has heard who has the seat", async () => {
+  const { buyer } = await festival.buyerOn("own-seat-early", 0);
+  await buyer.sees("8A", "free");
+  const tab = await festival.tabBeside(buyer, 0);
+  await buyer.choose("8A");
+  await tab.sees("8A", "held");
+  const gate = signal();
+  const { caught } = tab.stopCallsUntil(gate.promise);
+  await tab.buy("8A");
+  await caught;
+  await buyer.buy("8A");
+  await buyer.owns("8A", "£950");
+  gate.give();
+  await buyer.page.locator("#activity li", { hasText: "You have 8A already" }).waitFor();
+
+  // What it has stored is its first wording.
+  await buyer.page.reload();
+  assert.doesNotMatch(await buyer.page.innerText("#earlier"), /someone else/);
+  await tab.choose("8B");
+  await tab.page.locator("#latest", { hasText: "Held 8B" }).waitFor();
+  await tab.page.evaluate(`{
+    const [date, now] = [Date.now, performance.now.bind(performance)];
+    [Date.now, performance.now] = [() => date() + ${festival.venue.world.hold_ms}, () => now() + ${festival.venue.world.hold_ms}];
+    dispatchEvent(new Event("hashchange"));
+  }`);
+  assert.doesNotMatch(await tab.page.innerText("#basket"), /lapsed/);
+});
+
 // Bug 4074.
 test("holds elsewhere, and a gift that came while the page was closed, are shown after a reload", async () => {
   const [buyer, friend] = [await festival.buyer(0), await festival.buyer(1)];

@@ -181,18 +181,45 @@ test("a page goes on buying after the browser has closed its databases", async (
   await purchase(buyer, "9B", "£900");
 });
 
-// Bug 4423.
-test("open bug: a buyer who has taken no code loses the account when the browser deletes the site's data", async () => {
-  const buyer = await festival.buyer(0);
-  const { page } = buyer;
-  const user = await page.innerText("#buyer");
-  await purchase(buyer, "12A", "£950");
+/** Returns once the shop is open again. */
+async function loseTheSitesData({ page }: Buyer) {
   await page.goto("about:blank");
   const tools = await page.context().newCDPSession(page);
-  const origin = new URL(festival.url).origin;
-  await tools.send("Storage.clearDataForOrigin", { origin, storageTypes: "local_storage,indexeddb" });
-
+  await tools.send("Storage.clearDataForOrigin", {
+    origin: new URL(festival.url).origin,
+    storageTypes: "all",
+  });
   await page.goto(await festival.invite());
+}
 
-  assert.notEqual(await page.innerText("#buyer"), user, "the bug is gone, so turn this assertion round");
+// Bug 4423.
+test("a buyer who has asked for no code gets the account back with the file that came with the first ticket", async () => {
+  const buyer = await festival.buyer(0);
+  const [user, files] = [await buyer.page.innerText("#buyer"), [] as Promise<string>[]];
+  buyer.page.on("download", (it) => files.push(it.path()));
+  await purchase(buyer, "12A", "£950");
+  await purchase(buyer, "12B", "£900");
+  assert.equal(files.length, 1);
+
+  await loseTheSitesData(buyer);
+
+  await enter(buyer, readFileSync(await files[0], "utf8").trim());
+  await becomes(buyer, user);
+  await buyer.owns("12B", "£900");
+});
+
+// What is left of bug 4423.
+test("open bug: a buyer who has only been given a ticket, and has taken no code, loses it with the site's data", async () => {
+  const [buyer, friend] = [await festival.buyer(0), await festival.buyer(0)];
+  const [user, files] = [await friend.page.innerText("#buyer"), [] as unknown[]];
+  friend.page.on("download", (it) => files.push(it));
+  await purchase(buyer, "13A", "£950");
+  await buyer.page.fill("#tickets input", user);
+  await buyer.page.press("#tickets input", "Enter");
+  await friend.page.locator("#tickets li", { hasText: "13A" }).waitFor();
+
+  await loseTheSitesData(friend);
+
+  const isLost = (await friend.page.innerText("#buyer")) !== user && !files.length;
+  assert(isLost, "the bug is gone, so turn this assertion round");
 });
