@@ -12,4 +12,6 @@
 
 **What is left.** A keyring of version 17 gets the folder only with its next new key.
 
-**The test of what is left** is `a_keyring_of_version_17_shuts_older_programs_out_though_it_has_had_no_new_key`.
+## Any use of the keyring
+
+Reading a pack now makes the folder too, at the cost of one system call, and that test passes. A keyring that no later release has ever read is as version 17 left it, and no code of ours has run there.

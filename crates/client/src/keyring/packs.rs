@@ -67,6 +67,11 @@ impl Keyring {
         self.create(&name_of(pack.first), &records).and_then(|()| self.sync())
     }
 
+    /// Version 17 made packs without it. A folder that cannot be written needs none, since nothing can be erased there.
+    fn add_barrier(&self) {
+        _ = fs::create_dir(self.folder.join(BARRIER));
+    }
+
     /// The file that holds the key.
     pub(super) fn file_of(&self, id: KeyId) -> PathBuf {
         self.folder.join(name_of(if is_packed(id) { with_place(id, 0) } else { id }))
@@ -79,6 +84,7 @@ impl Keyring {
         }
         let read = || {
             let (mut file, mut record) = (File::open(self.file_of(id))?, Vec::with_capacity(RECORD_BYTES));
+            self.add_barrier();
             file.seek(SeekFrom::Start(offset_of(id)))?;
             file.take(RECORD_BYTES as u64).read_to_end(&mut record).map(|_| record)
         };
@@ -90,7 +96,8 @@ impl Keyring {
         if !is_packed(name) {
             return self.read_key(name).transpose().map(|key| (name, key)).into_iter().collect();
         }
-        match super::if_any(&self.file_of(name), fs::read(self.file_of(name))) {
+        match super::if_any(&self.file_of(name), fs::read(self.file_of(name)).inspect(|_| self.add_barrier()))
+        {
             Ok(Some(pack)) if pack.is_empty() => vec![(name, self.parse_key(name, &pack))],
             Ok(pack) => (0..=u8::MAX)
                 .map(|place| with_place(name, place))

@@ -218,9 +218,8 @@ async fn a_bridge_that_is_started_for_another_tenant_gives_it_none_of_the_firsts
     assert_eq!(shop.call("0.1.1/add", "0.1.1", "[1]"), by_id);
 }
 
-/// What is left of bug 4320. Version 17 made packs of keys, but not the folder among them that stops an older program's search.
+/// Bug 4320. Version 17 made packs of keys, but not the folder among them that stops an older program's search.
 #[tokio::test]
-#[should_panic(expected = "bug 4320")]
 async fn a_keyring_of_version_17_shuts_older_programs_out_though_it_has_had_no_new_key() {
     let shop = Shop::new(1).await;
     shop.site.json("sealing key ann");
