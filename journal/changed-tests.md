@@ -1625,3 +1625,17 @@ The counters of TypeScript's `upgrades.test.ts` share a tenant, and only some ge
 
 `a_node_logs_no_handover_of_the_other_chain` was expected to fail. It reads the final height at a start, which also comes from the proof in the key folder, so it would have failed though the log was clean. It now puts the key folder back first, as the manual's steps do. Then it passed without the fix too, since the node stopped before its first sync. So the offers are now held back for 6 s where they were for 1, and it fails without the fix, with the error that the tester saw.
 The story that it shares with `a_node_keeps_its_state_though_the_other_chain_has_changed_its_epoch` now ends its partition itself, which that test's next step did.
+
+## Beside the holding of unknown pasts
+
+[A bridge now holds or refuses](unknown-pasts.md) what these tests had it do unasked. No limit, timing or workload was changed. Nobody else has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `renumbering`'s `restore_and_forget`, `a_basket_is_charged_once…`, `a_pause_outlasts_a_restore…` and the test of a large module's outbox | Each starts a folder's first bridge after a restore, so its settings now have `is_new`. They assert the same |
+| The three tests of bug 4015's hold | The sign is now the cell's, so their shop is imported, which leaves it without a time of creation, as version 17 did |
+| `a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder` | It waited for a 200. It now demands a 502, and the same count |
+| `a_call_is_kept_though_its_cell_has_only_just_begun_to_make_ids` | It no longer waits for the call to be kept before it kills the bridge |
+| `a_request_gets_no_others_answer…` and `the_store_has_no_plain_hash…` | A repeat gets 502 once its person is erased, where it got the first answer (bug 4024) |
+| `restore-notice.test.ts` | Its chain also has forks, and a minute passes on the device |
+| Three of the storefront's `browsers.test.ts` | They match the new wording of "Taken", and the sentence about another browser, since a purchase now saves the code |

@@ -59,4 +59,6 @@ so the changelog says to build them again, and the bridge warns when it posts su
 Their ids come from the time, so what a restore ran again was still charged twice, with only a warning. Before it posts such an id, the bridge now notes the block of its reading in its folder. If the chain later lacks that block, it posts nothing of the outbox until the owner deletes the note.
 Holding after every gap in the chain's times was rejected, since each pause leaves one. The test is `entries_with_ids_from_the_time_are_held_once_a_restore_has_lost_one`. It costs a read and two syncs for each page with such new entries. A bridge with a new folder cannot notice.
 
-**The test of what is left** is `entries_with_ids_from_the_time_are_held_by_a_bridge_with_a_new_folder`.
+## A new folder
+
+The chain records each restore, so [a folder that has not served the outbox holds it](../unknown-pasts.md). So does an older copy, whose note is from before the restore. The tests are `entries_with_ids_from_the_time_are_held_by_a_bridge_with_a_new_folder` and `no_folder_pays_twice_for_an_order_with_an_id_from_the_time`.

@@ -21,3 +21,9 @@ That still saw the ticket's own "Admit" for what remained of its 3 s. The camera
 A code that is lowered while its verdict is awaited keeps its one "Admit". A shorter gap is taken for a frame that could not be read, so two phones that are swapped within it still look like one.
 
 **Tests.** The last three of `turnstile.test.ts`, and in Chromium "a copy that the camera sees straight after its original…".
+
+## Why no rule ends it
+
+The gate's only input is its frames. "A, nothing, A" is what one ticket gives when a frame is blurred, and what a copy gives when it is swapped in. A copy that is slid over its original gives "A, A". So any rule that refuses the copy also takes "Admit" from an honest holder in the same frames. A code that changes with time does not help, since a copy of the ticket's secret changes too. The cell still admits the ticket once, and the gate counts and vibrates once.
+
+"open bug: a copy that replaces its original within 0.4 s…" shows it.

@@ -39,4 +39,6 @@ By hand, an entry that version 16's bridge had posted kept its key through `tess
 That is one without a name, one of version 16, or one that is deployed on another subnet. The bridge now notes, for each outbox in its settings, whose entries it has posted and at which block. If the cell has other keys and the chain lacks that block, it holds the outbox until the owner deletes the note. The test is `entries_are_held_if_a_restore_has_lost_the_cell_that_was_served`.
 It cannot notice if the settings are changed to name the cell in another way. [Bug 4015](bug-4015-an-older-bridge-charged-twice.md) has older bridges.
 
-**The test of what is left** is `entries_of_a_lost_cell_are_held_though_the_settings_now_name_it_in_another_way`.
+## Any folder, and any settings
+
+Notes are now named by the outbox's keys, and [one that is missing after a restore means a hold](../unknown-pasts.md). The tests are `entries_of_a_lost_cell_are_held_though_the_settings_now_name_it_in_another_way`, and those of `unknown_pasts.rs`.

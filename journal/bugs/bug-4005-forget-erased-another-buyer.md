@@ -17,3 +17,5 @@
 **Cost.** Four bytes a join. `forget` opens every contact, which by `report`'s rate takes minutes at two million buyers.
 
 **What is left.** A buyer whom a restore has lost, and the next to get that number, use one key in turn. A copy of the lost chain has the first one's details under it.
+
+"open bug: the buyer who gets a lost one's number shares that one's sealing key" shows it. It can be fixed, by the second option above, and was not tried. Destroying the old key at the second buyer's joining was rejected: a repeated request looks the same, and would erase the buyer's own details.

@@ -37,3 +37,7 @@ This release's notes are not empty, so that serving one outbox does not vouch fo
 **Cost.** A row for each cell that an earlier release has called. An outbox that the older bridge never served is held too, if that bridge had called its cell.
 
 **What is left.** A new bridge with another store cannot tell, and nor can one whose predecessor had neither called the cell nor acknowledged an entry. `entries_that_an_older_bridge_has_posted_are_held_by_one_with_another_store` is expected to fail.
+
+## Another store
+
+That test passes now. The chain shows that a cell is of version 17, since it has a count and no time of creation. [Any folder that has not served it holds it](../unknown-pasts.md), whether or not entries are open, since an older bridge may still be running. The store's list of called cells is deleted.

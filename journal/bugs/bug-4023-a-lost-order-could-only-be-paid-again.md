@@ -21,4 +21,8 @@ A call for another release than the cell's would only use up its nonce, so the r
 
 **What is left.** A call without a key to a module that only forwards to one that makes ids is not kept. Nor is any call that an earlier release made.
 
-**The test of what is left** is `a_lost_call_without_a_key_is_sent_again_if_it_was_forwarded`.
+## Forwarded calls
+
+They are now kept with or without a key. The reason not to was Gatehouse, whose cell forwards its draw and whose joins have no keys. It now says `keep_calls = false`, so the default is the safe one. `a_lost_call_without_a_key_is_sent_again_if_it_was_forwarded` passes.
+
+The bytes of a call that an earlier release did not keep are gone, and no code can bring them back. A bridge that finds such a restore [takes no new key until its owner decides](../unknown-pasts.md).

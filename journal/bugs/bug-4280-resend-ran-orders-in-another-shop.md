@@ -13,3 +13,15 @@ Signing the calls for the new number was no option, since a payment's id comes f
 **Cost.** A name in each kept row, and one more read whenever a cell is looked up.
 
 **What is left.** Cells without names are told apart only by number. A call that was still open when its bridge stopped is sent again to its number, whichever cell has that.
+
+## Open calls, and cells without names
+
+An open call is now stored with its cell's identity. Before it is sent again, after a start or a timeout, the bridge reads which cell has its number. If that is another, the call gets 502, and is kept as a lost one. Nothing is signed for a cell meanwhile, since the client sends given-up calls along with a later one.
+
+A cell without a name is known by the time of its creation. One that was created again cannot be matched with a lost one, so its calls need `--lost-calls resend-by-number`.
+
+**Tests.** The two `an_open_call_does_not_run_in_a_cell_that_has_taken_its_number…`, and `lost_calls_go_to_a_new_cell_without_a_name_only_if_the_owner_says_that_its_number_is_right`.
+
+**Cost.** An open call is about 20 bytes longer. Calls that are sent again share one more read. Version 18 cannot read a store in which this one has left calls open.
+
+**What is left.** The pool repeats a call by itself until its timeout, and other clients never check. Only the chain can end that, if a call names its cell's identity. That changes the bytes of every call, and was not tried. `a_call_that_is_on_its_way_does_not_run_in_a_cell_that_has_taken_its_number` is expected to fail.

@@ -11,3 +11,9 @@
 **Cost.** Up to ten reads a second for each cell that is being called and makes no ids.
 
 **What is left.** Such a call is not kept if that one read fails, or the bridge stops before it.
+
+## Kept until it is checked
+
+The order is now the other way round. Every call is kept in the commit that ends it, and dropped once a read shows a module without ids. A failed read, a slow one or a crash leaves it kept. The test now kills the bridge as soon as it has answered.
+
+Trying the read again was no fix: after a restore it shows the earlier module. [The decision](../unknown-pasts.md#what-it-costs) has the cost.

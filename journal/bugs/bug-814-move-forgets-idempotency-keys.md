@@ -104,4 +104,10 @@ No way was found round either case that cannot be fixed. The third that SECURITY
 
 No bridge can notice a repeat that neither its folder nor the chain shows. A cell can, if its caller passes a name for the order. The example `checkout` and the guide now do so. `a_basket_is_charged_once_though_the_store_or_the_chain_or_both_have_lost_it` shows one charge in each case. A cell that names its payments by `new_id` still rests on the bridge's store.
 
-**The test of what is left** is `a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder`. It is a known issue and no assumption, since keys that were kept on the chain would end that case.
+## A new key in a new folder, and a restore beside an older store
+
+"What cannot be fixed" above assumed that the bridge must run the request. It may refuse instead, until its owner decides. [The decision](../unknown-pasts.md) has both signs, and what they cost.
+
+**Tests.** `no_mix_of_key_folder_and_restore_runs_an_order_twice`, and `a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder`, which used to be expected to fail.
+
+**What is left.** Data folders that go back by copy leave no record ([bug 4003](bug-4003-a-copied-folder-gave-a-name-two-cells.md)). If the bridge's folder goes back too, everything is as it was before the call, so nothing can notice. `a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy` is expected to fail.

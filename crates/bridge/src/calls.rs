@@ -6,46 +6,46 @@
 //!
 //! Thousands of calls wait at once, and each future has room for its largest step. So the rare steps are in boxes.
 
+mod place;
+
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::pin::pin;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hyper::StatusCode;
 use serde_json::json;
-use tess_client::{Error, Receipt};
+use tess_client::Receipt;
 use tess_execution::export as rows;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, Failure, Nonce, SignedCall, Verdict};
-use tess_session::outcomes::{self, Method};
+use tess_protocol::{CellId, Nonce, SignedCall};
+use tess_session::outcomes::Method;
 use tess_session::{Session, values};
 use tokio::sync::watch;
 use tokio::task;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use self::place::Place;
+use super::addressees::Addressees;
 use super::answer::Answer;
 use super::cells::Cells;
 use super::disk;
 use super::former::{self, FormerStore};
-use super::freshness;
 use super::history::History;
-use super::identity::Identity;
 use super::lost_calls::LostCalls;
 use super::neighbours::{Question, Reply};
 use super::others::OtherStores;
 use super::request::{CallRequest, Digest};
+use super::restores::MissedRestores;
 use super::rooms::{Room, Rooms};
 use super::store::{CellRecord, IdempotencyKey, OpenCall, Store, Summary, target_of};
 use super::upstream::Sessions;
 
-/// How often the replicas are asked about an accepted call that they turn away.
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// By this long after a state was read, every replica that still takes calls has reached it.
-const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
 /// The least time between two checks of the module that has run a cell's calls.
 const MODULE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A check that took longer could have read a restored chain, with an earlier module.
+const MODULE_CHECK_TIME_MAX: Duration = Duration::from_secs(2);
 
 type AnswerReceiver = watch::Receiver<Option<Answer>>;
 type AnswerSender = watch::Sender<Option<Answer>>;
@@ -58,6 +58,8 @@ pub(super) struct Calls {
     others: OtherStores,
     history: History,
     lost: LostCalls,
+    missed: MissedRestores,
+    addressees: Addressees,
     /// The calls that wait for [`Self::check_module`], which runs for each of these cells.
     unchecked: RefCell<HashMap<CellId, Vec<OpenCall>>>,
     rooms: Rooms,
@@ -78,22 +80,15 @@ enum Answers {
     Stored(Answer),
 }
 
-/// A call's place among those under way, through which its answers reach the requests that wait for them.
-struct Place {
-    calls: Rc<Calls>,
-    key: Option<String>,
-    answers: AnswerSender,
-    _room: Option<Room>,
-}
-
 impl Calls {
-    /// Sends the calls that the last run left open. The client hears of them before it can learn any nonce, and so signs past them.
+    /// Sends the calls that the last run left open. The client hears of them before it can learn their cells' nonces, and so signs past them.
     pub(super) fn resume(
         session: Rc<Sessions>,
         cells: Rc<Cells>,
         store: Store,
         former: Vec<FormerStore>,
         lost: LostCalls,
+        missed: MissedRestores,
     ) -> Result<Rc<Self>> {
         session.client.drop_turned_away_calls();
         store
@@ -110,21 +105,28 @@ impl Calls {
             former,
             history: History::default(),
             lost,
+            missed,
+            addressees: Addressees::new(),
             unchecked: RefCell::default(),
             rooms: Rooms::default(),
             keyed: RefCell::default(),
         });
         for mut open in left {
-            let room = calls.rooms.take(open.call.cell(), Purpose::Request);
-            let (place, sent) = (calls.place(open.key.clone(), open.call.cell(), room), calls.send(&open));
+            let cell = open.call.cell();
+            let room = calls.rooms.take(cell, Purpose::Request);
+            let (place, check) =
+                (calls.place(open.key.clone(), cell, room), calls.addressees.begin_check(cell));
             task::spawn_local(async move {
-                let described = place.calls.cells.describe(&open.call.cell().to_string()).await.ok();
-                let has_key = open.key.is_some();
-                open.may_make_ids = described.as_ref().map_or(has_key, |it| it.module.may_make_ids(has_key));
-                open.identity = described.as_ref().and_then(|it| it.identity.as_deref().cloned());
+                let Some(sent) = place.send_again(&open, check).await else { return };
+                let described = place.calls.cells.describe(&cell.to_string()).await.ok();
+                open.may_make_ids = described.as_ref().is_none_or(|it| it.module.may_make_ids);
                 let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
                 place.finish(open, method, sent).await;
             });
+        }
+        if calls.lost.keeps_calls {
+            let calls = calls.clone();
+            task::spawn_local(async move { calls.missed.follow(&calls.session, &calls.store).await });
         }
         Ok(calls)
     }
@@ -190,12 +192,13 @@ impl Calls {
 
     /// Whether the bridge's key has called the cell before its store was made, and that was lately.
     pub(super) async fn has_called_without_store(&self, cell: CellId) -> Result<bool> {
+        ensure!(self.addressees.await_checks(&self.session, cell).await, "the cell cannot be read");
         Ok(self.store.may_replace_another()
             && self.history.has_called_without(&self.store, &self.former, &self.session, cell).await?)
     }
 
-    pub(super) fn was_called_before_version_18(&self, cell: CellId) -> Result<bool> {
-        self.store.was_called_before_version_18(cell)
+    pub(super) fn has_former_store(&self) -> bool {
+        !self.former.is_empty()
     }
 
     /// The answers to an earlier request with this one's key, if there was one.
@@ -351,14 +354,22 @@ impl Calls {
         };
         let Session { pool, client, .. } = &**self.session;
         let (cell, identity) = (described.id, described.identity.as_deref().cloned());
-        let may_make_ids = described.module.may_make_ids(key.is_some());
+        let may_make_ids = described.module.may_make_ids && self.lost.keeps_calls;
+        // The client has yet to hear of the calls that the last run left open.
+        if client.next_nonce(cell).is_none() && !self.addressees.await_checks(&self.session, cell).await {
+            let why = "the cell's subnet cannot be read, and earlier calls wait for that; nothing was sent";
+            return Err(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
+        }
         Box::pin(self.lost.require_none(&self.session, &self.store, cell, identity.as_ref())).await?;
         let (mut lacks_store, mut origin) = (false, None);
         if key.is_some() {
             let lineage = self.history.lineage(&self.session, cell).await?;
             lacks_store = History::has_moved_without(&self.store, &self.former, &lineage, cell)?
                 || self.store.may_replace_another()
-                    && Box::pin(self.others.lack_calls(&self.session, &lineage, cell)).await?;
+                    && Box::pin(self.others.lack_calls(&self.session, &lineage, cell)).await?
+                || self.history.is_newcomer(&self.store, &self.former, cell)?
+                    && Box::pin(self.others.lack_a_caller(&self.session, &self.store, cell)).await?
+                || may_make_ids && self.missed.is_in_doubt(&self.session, &self.store, cell.subnet).await?;
             origin = Some(lineage.origin(pool.network().id));
         }
         // This comes before every call, since one without a key would hide the nonces that the store has missed.
@@ -380,8 +391,8 @@ impl Calls {
         Ok((OpenCall { may_make_ids, identity, ..OpenCall::new(call, key) }, record, method))
     }
 
-    /// The cached module makes no ids, but an upgrade may have come before the call. No answer waits for the check.
-    fn keep_if_upgraded(self: &Rc<Self>, ended: OpenCall) {
+    /// The cached module makes no ids, but an upgrade may have come before the call. So it is kept until a read shows that none has.
+    fn keep_until_checked(self: &Rc<Self>, ended: OpenCall) {
         let (cell, mut unchecked) = (ended.call.cell(), self.unchecked.borrow_mut());
         if !unchecked.contains_key(&cell) {
             task::spawn_local(self.clone().check_module(cell));
@@ -396,13 +407,13 @@ impl Calls {
             if calls.is_empty() {
                 return drop(self.unchecked.borrow_mut().remove(&cell));
             }
-            if let Ok(hash) = self.session.module_of(cell).await
-                && let Ok(module) = self.cells.module(cell, hash).await
+            let hash = timeout(MODULE_CHECK_TIME_MAX, self.session.module_of(cell)).await;
+            if let Ok(Ok(hash)) = hash
+                && self.cells.module(cell, hash).await.is_ok_and(|it| !it.may_make_ids)
             {
-                for ended in calls.into_iter().filter(|it| module.may_make_ids(it.key.is_some())) {
-                    self.lost.note_kept(&self.session, &ended);
-                    drop(self.store.keep(ended));
-                }
+                drop(self.store.stop_keeping(calls.into_iter().map(|it| it.call).collect()));
+            } else {
+                calls.iter().for_each(|it| self.lost.note_kept(&self.session, it));
             }
             sleep(MODULE_CHECK_INTERVAL).await;
         }
@@ -410,8 +421,10 @@ impl Calls {
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
     async fn fill_gaps_before(self: &Rc<Self>, waiting: &SignedCall) {
-        _ = self.session.pool.learn_nonce(&self.session.client, waiting.cell()).await;
-        self.fill_gaps_below(waiting.cell(), waiting.nonce());
+        if self.addressees.await_checks(&self.session, waiting.cell()).await {
+            _ = self.session.pool.learn_nonce(&self.session.client, waiting.cell()).await;
+            self.fill_gaps_below(waiting.cell(), waiting.nonce());
+        }
     }
 
     /// Sends a filler for each free nonce below `end`, as far as there is room. Returns whether none is left.
@@ -427,7 +440,7 @@ impl Calls {
             let place = self.place(None, cell, Some(room));
             task::spawn_local(async move {
                 written.await;
-                let sent = place.calls.send(&open);
+                let Some(sent) = place.send(&open).await else { return };
                 place.finish(open, None, sent).await;
             });
         }
@@ -463,171 +476,5 @@ impl Calls {
             }
         }
         Ok(true)
-    }
-}
-
-impl Place {
-    async fn begin(self, request: CallRequest, cell: CellId) {
-        let calls = &self.calls;
-        if let Err(answer) = calls.require_new_to_others(&request, Some(cell)).await {
-            return self.tell(answer);
-        }
-        for _ in 0..2 {
-            let (mut open, record, method) = match calls.sign(&request).await {
-                Ok(signed) => signed,
-                Err(answer) => return self.tell(answer),
-            };
-            self.await_store(&open.call, calls.store.add(open.clone(), record)).await;
-            let sent = calls.send(&open);
-            let (answer, verdict) = self.last_answer(&mut open, Some(method), sent).await;
-            if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
-                calls.cells.forget(&request.cell);
-            }
-            if self.end(open, answer, verdict).await {
-                return;
-            }
-        }
-        self.ask_for_repeat();
-    }
-
-    async fn finish(
-        self,
-        mut open: OpenCall,
-        method: Option<Rc<Method>>,
-        sent: tess_client::Answer<Receipt>,
-    ) {
-        let (answer, verdict) = self.last_answer(&mut open, method, sent).await;
-        if !self.end(open, answer, verdict).await {
-            self.ask_for_repeat();
-        }
-    }
-
-    /// Sends the call until it has a verdict, or the replicas will give none. It tells what is known meanwhile.
-    async fn last_answer(
-        &self,
-        open: &mut OpenCall,
-        method: Option<Rc<Method>>,
-        mut sent: tess_client::Answer<Receipt>,
-    ) -> (Answer, Option<Verdict>) {
-        let (calls, call) = (&self.calls, &open.call.clone());
-        let without_verdict = |status, word, why: &str| Answer::new(status, &outcomes::open(call, word, why));
-        let mut idle_at = None;
-        let receipt = loop {
-            let is_verdict_due = idle_at.is_some_and(|it: Instant| it.elapsed() > REPLICA_LAG_MAX);
-            let error = match sent.await {
-                Ok(receipt) => break receipt,
-                Err(error) => error,
-            };
-            if let Some(accepted) = error.acceptance()
-                && open.accepted.replace(accepted) != Some(accepted)
-            {
-                self.await_store(call, calls.store.write(open.clone(), None)).await;
-            }
-            let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
-            match error {
-                Error::Pending { rejection: None, .. } => {}
-                _ if is_turned_away && is_verdict_due => {
-                    let why = "the call was accepted, but the replicas no longer have its verdict. It has finished, unless a restore from a backup has lost it";
-                    return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
-                }
-                // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
-                _ if open.accepted.is_some() => {
-                    if is_turned_away
-                        && idle_at.is_none()
-                        && Box::pin(calls.is_idle(call.cell())).await.unwrap_or(false)
-                    {
-                        idle_at = Some(Instant::now());
-                    }
-                    sleep(POLL_INTERVAL).await;
-                }
-                Error::Unknown { .. } if !is_turned_away => {
-                    self.tell(without_verdict(StatusCode::GATEWAY_TIMEOUT, "unknown", &why));
-                }
-                Error::Rejected(_) => {
-                    return (without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None);
-                }
-                // The replicas will not take it. It may have run before, and its nonce may now go to another call.
-                _ => return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None),
-            }
-            sent = calls.send(open);
-            match open.accepted {
-                Some(accepted) => {
-                    self.tell(Box::pin(freshness::pending(&calls.session, open, accepted)).await);
-                    // Nothing waits for this, since an earlier time only turns a 202 into a 504.
-                    drop(calls.store.write(open.clone(), None));
-                }
-                None => {
-                    let look =
-                        calls.lost.look(&calls.session, &calls.store, call.cell(), open.identity.as_ref());
-                    if Box::pin(look).await.is_ok() {
-                        Box::pin(calls.fill_gaps_before(call)).await;
-                    }
-                }
-            }
-        };
-        calls.cells.freshness.note_answer(&calls.session, receipt.certificate.header);
-        let status = match receipt.verdict {
-            Verdict::Replied(_) => StatusCode::OK,
-            Verdict::Refused(_) => StatusCode::CONFLICT,
-            Verdict::Failed(Failure::Unfinished(_)) => StatusCode::FAILED_DEPENDENCY,
-            _ => StatusCode::UNPROCESSABLE_ENTITY,
-        };
-        let json = outcomes::ended(&calls.session, method.as_deref(), call, &receipt).await;
-        (Answer::new(status, &json), Some(receipt.verdict))
-    }
-
-    /// Returns whether the request has ended with the call.
-    async fn end(&self, mut open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
-        let call = &open.call.clone();
-        // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
-        if verdict == Some(Verdict::Failed(Failure::other_types())) {
-            self.await_store(call, self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)))
-                .await;
-            return false;
-        }
-        // The first steps of an unfinished call stand.
-        let has_effect =
-            matches!(verdict, Some(Verdict::Replied(_) | Verdict::Failed(Failure::Unfinished(_))));
-        if has_effect && open.identity.is_none() {
-            open.identity = Box::pin(Identity::of(&self.calls.session, call.cell())).await.ok().flatten();
-        }
-        let is_kept = has_effect && open.may_make_ids;
-        if is_kept {
-            self.calls.lost.note_kept(&self.calls.session, &open);
-        } else if has_effect {
-            self.calls.keep_if_upgraded(open.clone());
-        }
-        let written = self.calls.store.end(open, answer.clone(), is_kept);
-        if is_kept || self.key.is_some() {
-            self.await_store(call, written).await;
-        }
-        self.tell(answer);
-        true
-    }
-
-    /// The call goes on when the disk does, so those who wait for it meanwhile are told that its outcome is unknown.
-    async fn await_store(&self, call: &SignedCall, write: impl Future<Output = ()>) {
-        let mut write = pin!(write);
-        while disk::in_time(&self.calls.session, &mut write).await.is_none() {
-            let json = outcomes::open(call, "unknown", "the disk of the bridge's store does not answer");
-            self.tell(Answer::new(StatusCode::GATEWAY_TIMEOUT, &json));
-        }
-    }
-
-    fn ask_for_repeat(&self) {
-        let why = "the call did not run, because the cell has just been upgraded; try again";
-        self.tell(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
-    }
-
-    fn tell(&self, answer: Answer) {
-        self.answers.send_replace(Some(answer));
-    }
-}
-
-impl Drop for Place {
-    fn drop(&mut self) {
-        if let Some(key) = &self.key {
-            self.calls.keyed.borrow_mut().remove(key);
-        }
     }
 }

@@ -46,15 +46,8 @@ pub(super) struct Module {
     pub(super) hash: tess_crypto::Hash,
     pub(super) interface: Interface,
     pub(super) methods: HashMap<String, Rc<Method>>,
-    makes_ids: bool,
-}
-
-impl Module {
-    /// Whether a call may make ids, here or in a cell that it is forwarded to. Most forwarded calls make none, so those count only if
-    /// the request has an idempotency key.
-    pub(super) fn may_make_ids(&self, has_key: bool) -> bool {
-        self.makes_ids || has_key && self.interface.items.iter().any(|it| matches!(it, Item::Answer(_)))
-    }
+    /// Whether a call may make ids, here or in a cell that it is forwarded to.
+    pub(super) may_make_ids: bool,
 }
 
 impl Cells {
@@ -77,7 +70,9 @@ impl Cells {
     async fn load(&self, name_or_id: &str) -> Result<Described, Answer> {
         let look_up = async || {
             let id = self.session.cell(name_or_id).await?;
-            let (hash, identity) = join(self.session.module_of(id), Identity::of(&self.session, id)).await;
+            let (hash, identity) =
+                join(self.session.module_of(id), Identity::of(&self.session, Some(&self.session.client), id))
+                    .await;
             let module = self.module(id, hash?).await?;
             Ok(Described { id, identity: identity?.map(Rc::new), module })
         };
@@ -108,12 +103,14 @@ impl Cells {
             let wasm = self.session.wasm(cell, &hash).await?;
             let describe =
                 || anyhow::Ok((Interface::of(&wasm)?.without_ambiguity(), Interface::named_by(&wasm)?));
-            let (described, makes_ids) = (describe()?, tess_interface::imports(&wasm, "new_id"));
+            let described = describe()?;
+            let may_make_ids = tess_interface::imports(&wasm, "new_id")
+                || described.0.items.iter().any(|it| matches!(it, Item::Answer(_)));
             let methods = described.0.items.iter().filter_map(|item| match item {
                 Item::Call(handler) => Some((handler.name.clone(), Method::of(&described, &handler.name)?)),
                 _ => None,
             });
-            Ok(Rc::new(Module { hash, methods: methods.collect(), makes_ids, interface: described.0 }))
+            Ok(Rc::new(Module { hash, methods: methods.collect(), may_make_ids, interface: described.0 }))
         };
         self.modules.get(hash, load).await
     }
@@ -128,14 +125,14 @@ struct Entry<V> {
 }
 
 /// Requests for one key share one load, and its error, which is then forgotten. All entries lapse together.
-struct Cache<K, V> {
+pub(super) struct Cache<K, V> {
     entries: RefCell<HashMap<K, Rc<Entry<V>>>>,
     lifetime: Duration,
     emptied_at: Cell<Instant>,
 }
 
 impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
-    fn new(lifetime: Duration) -> Self {
+    pub(super) fn new(lifetime: Duration) -> Self {
         Self { entries: RefCell::default(), lifetime, emptied_at: Cell::new(Instant::now()) }
     }
 
@@ -148,7 +145,11 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         self.entries.borrow().get(key).filter(|_| is_current)?.found.get().cloned()
     }
 
-    async fn get(&self, key: K, load: impl Future<Output = Result<V, Answer>>) -> Result<V, Answer> {
+    pub(super) async fn get(
+        &self,
+        key: K,
+        load: impl Future<Output = Result<V, Answer>>,
+    ) -> Result<V, Answer> {
         if self.emptied_at.get().elapsed() > self.lifetime {
             self.emptied_at.set(Instant::now());
             self.entries.take();

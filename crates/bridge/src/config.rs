@@ -19,6 +19,9 @@ pub struct Config {
     token_file: Option<PathBuf>,
     /// Turning this off spares local scripts a header, and lets anyone who can reach the port act with the bridge's key.
     require_token: bool,
+    /// Turning this off spares the disk, and a wait for the owner after a restore. It is for a bridge whose calls name no payment
+    /// by `new_id`, in any cell that they reach. `journal/unknown-pasts.md` has the cost.
+    pub(super) keep_calls: bool,
     #[serde(rename = "outbox")]
     pub(super) outboxes: Vec<OutboxConfig>,
     pub log: Log,
@@ -33,6 +36,9 @@ pub(super) struct OutboxConfig {
     posted_as: Option<String>,
     /// Which cell of its name may be served though a later one has been, which a restore has lost.
     pub(super) nth: Option<u32>,
+    /// The owner's word, given beforehand, that none of its present or coming payments has been posted.
+    #[serde(default)]
+    pub(super) is_new: bool,
     pub(super) url: Url,
     /// The method that is told the webhook's answer.
     pub(super) acknowledge: String,
@@ -60,7 +66,14 @@ fn default_posts_at_once() -> NonZeroU16 {
 impl Default for Config {
     fn default() -> Self {
         let (token_file, outboxes, log) = Default::default();
-        Self { listen: "127.0.0.1:7300".into(), token_file, require_token: true, outboxes, log }
+        Self {
+            listen: "127.0.0.1:7300".into(),
+            token_file,
+            require_token: true,
+            keep_calls: true,
+            outboxes,
+            log,
+        }
     }
 }
 

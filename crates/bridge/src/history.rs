@@ -1,6 +1,6 @@
 //! Tells whether the store has missed idempotency keys that may still be repeated, as when it is new or an older copy.
 //!
-//! Only the network can show that. A cell keeps the nonce of the bridge's key, through moves too, and a tenant that has moved keeps
+//! Only the network can show that. A cell keeps the nonce of each key that has called it, through moves too, and a tenant that has moved keeps
 //! its lineage. No nonce is taken on trust, but for those that the operator has vouched for.
 
 use std::cell::RefCell;
@@ -24,8 +24,9 @@ use super::former::FormerStore;
 use super::store::{ANSWER_LIFETIME, CellRecord, Store};
 
 const LOST: &str = "nothing was sent, but an earlier request with this Idempotency-Key may have run. The stores in DIR/client do not \
-    account for all that their keys have sent to this cell, or the tenant has moved without them, or by an export from before version 16. \
-    Restore the newest DIR/client. If you have it, or no earlier request will be repeated, start the bridge once with --forget-lost-keys";
+    account for all the calls to this cell, or its subnet has been restored while they were closed, or the tenant has moved without them, \
+    or by an export from before version 16. Restore the newest DIR/client. If you have it, or no earlier request will be repeated, \
+    as with a first bridge, start the bridge once with --forget-lost-keys";
 const READS_AT_ONCE: usize = 32;
 
 #[derive(Default)]
@@ -60,6 +61,20 @@ impl History {
             (record.next_nonce, record.doubted_until_s) = (next, store.now_s() + ANSWER_LIFETIME.as_secs());
         }
         Ok(record.doubted_until_s > store.now_s())
+    }
+
+    /// Whether the stores are all so new that another key's bridge may have served the cell just before them, and have yet to take an
+    /// idempotency key for it.
+    pub(super) fn is_newcomer(&self, store: &Store, former: &[FormerStore], cell: CellId) -> Result<bool> {
+        if self.records.borrow().get(&cell).is_some_and(|it| it.origin.is_some()) {
+            return Ok(false);
+        }
+        for store in former.iter().map(|it| &it.store).chain([store]) {
+            if !store.may_replace_another() || store.record_of(cell)?.is_some_and(|it| it.origin.is_some()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Every call that the store has had is below this nonce. [`Self::has_called_without`] must have been asked.

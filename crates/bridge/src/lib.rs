@@ -5,6 +5,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod addressees;
 mod answer;
 mod api;
 mod calls;
@@ -22,6 +23,7 @@ mod neighbours;
 mod others;
 mod outbox;
 mod request;
+mod restores;
 mod rooms;
 mod routes;
 mod store;
@@ -48,6 +50,7 @@ use self::former::FormerStore;
 use self::lost_calls::LostCalls;
 use self::others::StoreFile;
 use self::outbox::Outbox;
+use self::restores::MissedRestores;
 use self::rooms::CALLS_MAX;
 use self::store::Store;
 use self::upstream::Sessions;
@@ -117,7 +120,8 @@ pub async fn serve(
         lost_calls::decide(choice, &session, &cells, &store).await?;
     }
     let lost = LostCalls::new(config, &store)?;
-    let calls = Calls::resume(session.clone(), cells.clone(), store, former, lost)?;
+    let missed = MissedRestores::new(options.forget_lost_keys || options.lost_calls.is_some());
+    let calls = Calls::resume(session.clone(), cells.clone(), store, former, lost, missed)?;
     task::spawn_local(neighbours::answer_questions(store_file, calls.clone()));
     let outboxes =
         config.outboxes.iter().map(|it| Outbox::new(it, session.clone(), cells.clone(), calls.clone()));

@@ -28,10 +28,14 @@ const RENUMBERED: &str = "A call can run only under the number that it was signe
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LostCallsChoice {
     Resend,
+    /// The same, also to cells without names that have been created again.
+    ResendByNumber,
     Discard,
 }
 
 pub(super) struct LostCalls {
+    /// As [`Config::keep_calls`].
+    pub(super) keeps_calls: bool,
     /// Each outbox's cell, as the settings name it, and the method that acknowledges its entries.
     acknowledgements: Vec<(String, String)>,
     /// The cells that have been shown to lack no other call.
@@ -44,7 +48,12 @@ impl LostCalls {
     pub(super) fn new(config: &Config, store: &Store) -> Result<Self> {
         let acknowledgements =
             config.outboxes.iter().map(|it| (it.cell.clone(), it.acknowledge.clone())).collect();
-        let lost = Self { acknowledgements, whole: RefCell::default(), numbers: RefCell::default() };
+        let lost = Self {
+            keeps_calls: config.keep_calls,
+            acknowledgements,
+            whole: RefCell::default(),
+            numbers: RefCell::default(),
+        };
         for cell in store.cells_with_kept_calls()? {
             let mut kept = store.kept_calls(cell, Nonce(0))?;
             for end in [kept.next(), kept.next_back()].into_iter().flatten() {
@@ -59,6 +68,11 @@ impl LostCalls {
         self.note_number(kept.call.cell(), kept.identity.as_ref());
     }
 
+    /// For a call that is lost already.
+    pub(super) fn look_again(&self) {
+        self.whole.take();
+    }
+
     fn note_number(&self, cell: CellId, identity: Option<&Identity>) {
         let mut numbers = self.numbers.borrow_mut();
         if let Some(identity) = identity.filter(|it| it.is_unique())
@@ -70,9 +84,10 @@ impl LostCalls {
 
     /// Such a call is no reason to wait, since its entry is posted again.
     fn is_acknowledgement(&self, KeptCall { call, key, identity, .. }: &KeptCall) -> bool {
-        let name = identity.as_ref().and_then(|it| it.name.as_ref());
-        let is_its_cell =
-            |cell: &String| name == Some(cell) || cell.parse().is_ok_and(|it: CellId| it == call.cell());
+        let name = identity.as_ref().and_then(|it| it.name());
+        let is_its_cell = |cell: &String| {
+            name == Some(cell.as_str()) || cell.parse().is_ok_and(|it: CellId| it == call.cell())
+        };
         key.is_none()
             && self.acknowledgements.iter().any(|(cell, method)| method == call.method() && is_its_cell(cell))
     }
@@ -160,7 +175,11 @@ pub(super) async fn decide(
 ) -> Result<()> {
     let look = async |cell: CellId| {
         session.catch_up(cell.subnet).await?;
-        anyhow::Ok((cell, Identity::of(session, cell).await?, first_lost(session, store, cell).await?))
+        anyhow::Ok((
+            cell,
+            Identity::of(session, Some(&session.client), cell).await?,
+            first_lost(session, store, cell).await?,
+        ))
     };
     let found = stream::iter(store.cells_with_kept_calls()?).map(look).buffer_unordered(READS_AT_ONCE);
     let found: Vec<_> =
@@ -169,7 +188,10 @@ pub(super) async fn decide(
     for (cell, identity, next) in found {
         let is_lost = |it: &KeptCall| {
             next.is_some_and(|next| it.call.nonce() >= next)
-                || it.identity.is_some() && it.identity != identity
+                || it
+                    .identity
+                    .as_ref()
+                    .is_some_and(|then| !identity.as_ref().is_some_and(|now| now.may_be(then)))
         };
         let lost = store.kept_calls(cell, Nonce(0))?.filter(|it| it.as_ref().map_or(true, is_lost));
         let mut lost: Vec<KeptCall> = lost.collect::<Result<_>>()?;
@@ -181,7 +203,9 @@ pub(super) async fn decide(
             tracing::warn!(target: "tess::bridge", "discarded {} lost calls to cell {cell}", lost.len());
             continue;
         }
-        let stranger = lost.iter().find(|it| it.identity.is_none() || it.identity != identity);
+        let stranger = lost.iter().find(|it| {
+            !it.identity.as_ref().zip(identity.as_ref()).is_some_and(|(then, now)| now.may_be(then))
+        });
         let (Some(next), None) = (next, stranger) else {
             let then = stranger.and_then(|it| it.identity.as_ref());
             tracing::warn!(
@@ -193,6 +217,15 @@ pub(super) async fn decide(
             );
             continue;
         };
+        if choice != LostCallsChoice::ResendByNumber && lost.iter().any(|it| it.identity != identity) {
+            tracing::warn!(
+                target: "tess::bridge",
+                "{} calls to cell {cell} are kept, and not sent. It has no name, and may be a new cell, so nothing shows that they were for it. \
+                 If every such cell has its old number, start the bridge with `--lost-calls resend-by-number`",
+                lost.len()
+            );
+            continue;
+        }
         let described =
             cells.describe(&cell.to_string()).await.map_err(|it| anyhow::anyhow!("{}", it.json.trim()))?;
         let fits = |call: &SignedCall| {
@@ -213,7 +246,7 @@ pub(super) async fn decide(
         let between = (next.0..nonces.last().map_or(0, |it| it.0)).map(Nonce);
         let between = between.filter(|it| !nonces.contains(it) && !open.contains(&(cell, *it)));
         let fillers = between.flat_map(|it| session.client.filler_for(session.pool.network().id, cell, it));
-        store.reopen(lost, fillers.collect())?;
+        store.reopen(lost, fillers.collect(), identity.as_ref())?;
         tracing::warn!(target: "tess::bridge", "sending {} lost calls to cell {cell} again", nonces.len());
     }
     Ok(())

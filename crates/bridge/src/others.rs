@@ -15,9 +15,13 @@ use anyhow::{Context, Result};
 use hex::FromHex;
 use hyper::StatusCode;
 use serde_json::json;
+use tess_client::Reading;
 use tess_crypto::PublicKey;
+use tess_protocol::directory::Ownership;
 use tess_protocol::import::Lineage;
-use tess_protocol::{CellId, NetworkId, Nonce};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::manager::Tenant;
+use tess_protocol::{CellId, NetworkId, Nonce, catalog};
 use tess_session::Session;
 use tess_session::default_dir::shown;
 use tess_threads::{Blocking, run_blocking};
@@ -28,7 +32,8 @@ use super::answer::Answer;
 use super::history;
 use super::neighbours::{self, Question};
 use super::request::Digest;
-use super::store::{CellRecord, Summary};
+use super::restores::row_in;
+use super::store::{CellRecord, Store, Summary};
 
 /// Each takes two of the process's files.
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -160,6 +165,39 @@ impl OtherStores {
             *last = Some((*began, found.map_err(Answer::of_unreadable_store)));
             *running = None;
         }
+    }
+
+    /// Whether a key has called the cell that is no owner's, and has no store in the folder. It may be an earlier bridge's, unless the
+    /// cell is younger than `store`, or another bridge in the folder has taken idempotency keys for it already.
+    pub(super) async fn lack_a_caller(
+        &self,
+        session: &Session,
+        store: &Store,
+        cell: CellId,
+    ) -> Result<bool, Answer> {
+        let rows = [catalog::creation_time(cell), keys::tenant(cell.tenant), Ownership::key(cell.tenant)];
+        let ranges = rows
+            .map(KeyRange::only)
+            .into_iter()
+            .chain([KeyRange::under(keys::nonces(cell).into())])
+            .collect();
+        let Reading { certificate, pages, .. } =
+            session.pool.allowing_any_age().read(Some(&session.client), cell.subnet, ranges).await?;
+        let stores = self.about(&Question::Record(cell)).await?;
+        if row_in(&pages[0])?
+            .is_some_and(|created| certificate.header.time.since(created) < store.time_open())
+            || stores.iter().any(|it| {
+                it.file.network == self.own.network
+                    && it.record_of(cell).is_some_and(|it| it.origin.is_some())
+            })
+        {
+            return Ok(false);
+        }
+        let mut known = BTreeSet::from_iter(stores.iter().map(|it| it.file.key).chain([self.own.key]));
+        known.extend(row_in(&pages[1])?.map(|it: Tenant| it.owner));
+        known.extend(row_in(&pages[2])?.into_iter().flat_map(|it: Ownership| it.signers.keys));
+        let is_known = |row: &[u8]| row.last_chunk().is_some_and(|key| known.contains(&PublicKey(*key)));
+        Ok(pages[3].rest.is_some() || !pages[3].entries.iter().all(|(row, _)| is_known(row)))
     }
 
     /// Whether the stores of another bridge lack calls that its key has made to the cell.

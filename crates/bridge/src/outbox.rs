@@ -169,12 +169,7 @@ impl Outbox {
                 by_key.clear();
             }
             if served.is_none() {
-                let folder = self.session.home.path().with_file_name("");
-                payer.claim(&folder, &self.config)?;
-                let may_have_other_keys = (!page.entries.is_empty() || !rest.is_empty())
-                    && payer.had_other_keys(&folder)?
-                    && self.calls.was_called_before_version_18(cell)?;
-                posted::take_over(&self.session, &self.config, may_have_other_keys)?;
+                payer.claim(&self.session.home.path().with_file_name(""), &self.config)?;
             }
             let is_new_from_the_time =
                 |key: &Bytes| posted::is_from_the_time(key) && !by_key.contains_key(key);
@@ -186,6 +181,7 @@ impl Outbox {
                     payer,
                     page.certificate.header,
                     has_ids_from_the_time,
+                    self.calls.has_former_store(),
                 )
                 .await?;
                 *served = Some(payer);

@@ -1,6 +1,6 @@
 //! A request for a call, and the digest by which a repeat of it is known.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde_json::Value;
 use tess_client::Keyring;
@@ -57,8 +57,7 @@ impl CallRequest {
         Ok(Digest { hash: self.hash_with(&args), fields })
     }
 
-    /// It fails if that cannot be told, because the key to a field's hash is damaged or missing. Where that key has been erased, the
-    /// field may have any value, as long as it names a person who has been erased.
+    /// It fails if that cannot be told, because the key to a field's hash is damaged, missing or erased.
     pub(super) fn matches(&self, digest: &Digest, keyring: &Keyring) -> Result<bool> {
         let mut args = self.args.clone();
         let take = |(pointer, _): &(String, _)| args.pointer_mut(pointer).map(Value::take);
@@ -70,11 +69,7 @@ impl CallRequest {
                 Some(_) => return Ok(false),
                 None => {
                     keyring.require_key_or_erasure(sealed)?;
-                    let Some(person) = field["person"].as_str() else { return Ok(false) };
-                    ensure!(
-                        keyring.has_erased(person)?,
-                        "the key to its sealed field has been erased, so the two cannot be compared"
-                    );
+                    bail!("the key to its sealed field has been erased, so the two cannot be compared");
                 }
             }
         }

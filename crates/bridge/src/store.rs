@@ -10,6 +10,7 @@ mod summary;
 
 use std::collections::HashMap;
 use std::fs::{File, Permissions};
+use std::io::{self, Read};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
@@ -24,7 +25,7 @@ use redb::{
 };
 use tess_client::Acceptance;
 use tess_crypto::Hash;
-use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, Time, decode, encode};
+use tess_protocol::{BlockMark, CellId, NetworkId, Nonce, SignedCall, SubnetId, Time, decode, encode};
 use tokio::sync::oneshot;
 
 pub(super) use self::kept_calls::KeptCall;
@@ -51,8 +52,8 @@ const SINCE_14: TableDefinition<(), ()> = TableDefinition::new("since_14");
 const CELLS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("cells");
 /// It has no rows. A store has it if the rows of [`CELLS`] are in the form of version 16.
 const SINCE_16: TableDefinition<(), ()> = TableDefinition::new("since_16");
-/// The keys that [`CELLS`] had when a bridge of version 18 or later first opened the store.
-const CALLED_BEFORE_18: TableDefinition<&[u8], ()> = TableDefinition::new("called_before_18");
+/// Each [`SubnetRecord`], by its subnet.
+const SUBNETS: TableDefinition<u16, &[u8]> = TableDefinition::new("subnets");
 /// It has no rows. A store has it if it may have replaced another: it is known to have begun empty, and its operator has not vouched for it.
 const UNVOUCHED: TableDefinition<(), ()> = TableDefinition::new("all_cells");
 
@@ -74,12 +75,19 @@ pub(super) struct OpenCall {
     /// Until this block time the bridge has asked so often that it has missed no verdict.
     #[borsh(skip)]
     pub(super) asked_until: Option<Time>,
-    /// Whether signing it anew could change the name of a payment. If so, it is kept once it has replied.
+    /// Whether signing it anew could change the name of a payment, by the module that the bridge last saw.
     #[borsh(skip)]
     pub(super) may_make_ids: bool,
     /// The cell that its number stood for.
-    #[borsh(skip)]
+    #[borsh(deserialize_with = "unless_absent")]
     pub(super) identity: Option<Identity>,
+}
+
+/// The rows of version 18 and older end before this field.
+fn unless_absent(reader: &mut impl Read) -> io::Result<Option<Identity>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    if rest.is_empty() { Ok(None) } else { borsh::from_slice(&rest) }
 }
 
 impl OpenCall {
@@ -114,9 +122,17 @@ impl CellRecord {
     }
 }
 
+/// How far the store has followed a subnet.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct SubnetRecord {
+    pub(super) block: BlockMark,
+    /// Until this time of the store's, a request may be repeated that both the store and the chain have lost.
+    pub(super) doubted_until_s: u64,
+}
+
 pub(super) struct Store {
     database: Arc<Database>,
-    changes: mpsc::Sender<Change>,
+    changes: mpsc::Sender<(Change, oneshot::Sender<()>)>,
     clock: Clock,
     is_unvouched: bool,
 }
@@ -133,11 +149,14 @@ impl Clock {
     }
 }
 
+#[derive(Default)]
 struct Change {
     call: Option<(OpenCall, Option<Answer>)>,
     kept: Option<OpenCall>,
     record: Option<(CellId, CellRecord)>,
-    synced: oneshot::Sender<()>,
+    /// Calls that need not be kept after all.
+    unkept: Vec<SignedCall>,
+    subnet: Option<(SubnetId, SubnetRecord)>,
 }
 
 impl Store {
@@ -171,11 +190,12 @@ impl Store {
             while let first @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
                 queue.recv_timeout(COMMIT_INTERVAL_MAX)
             {
-                let changes: Vec<Change> = first.into_iter().chain(queue.try_iter()).collect();
+                let (changes, synced): (Vec<Change>, Vec<oneshot::Sender<()>>) =
+                    first.into_iter().chain(queue.try_iter()).unzip();
                 if let Err(error) = commit(&shared, &changes, clock.now_s()) {
                     return drop(failed.send(error));
                 }
-                changes.into_iter().for_each(|change| _ = change.synced.send(()));
+                synced.into_iter().for_each(|synced| _ = synced.send(()));
             }
         };
         thread::Builder::new().name("store".into()).spawn(write)?;
@@ -185,6 +205,11 @@ impl Store {
 
     pub(super) fn now_s(&self) -> u64 {
         self.clock.now_s()
+    }
+
+    /// In all its runs.
+    pub(super) fn time_open(&self) -> Duration {
+        Duration::from_secs(self.clock.opened_s) + self.clock.opened.elapsed()
     }
 
     /// Whether a store that this one has replaced could still have an answer.
@@ -219,8 +244,9 @@ impl Store {
         table.get(&key[..])?.map(|row| from_row(&key, row.value())).transpose()
     }
 
-    pub(super) fn was_called_before_version_18(&self, cell: CellId) -> Result<bool> {
-        Ok(self.database.begin_read()?.open_table(CALLED_BEFORE_18)?.get(&encode(&cell)[..])?.is_some())
+    pub(super) fn subnet_record(&self, SubnetId(subnet): SubnetId) -> Result<Option<SubnetRecord>> {
+        let table = self.database.begin_read()?.open_table(SUBNETS)?;
+        table.get(subnet)?.map(|row| from_row(&encode(&subnet), row.value())).transpose()
     }
 
     pub(super) fn is_from_before_version_14(&self) -> Result<bool> {
@@ -257,7 +283,7 @@ impl Store {
 
     /// Without an answer it adds the call, and with one it ends it. The future is ready once that is on the disk.
     pub(super) fn write(&self, open: OpenCall, answer: Option<Answer>) -> impl Future<Output = ()> + use<> {
-        self.change(Some((open, answer)), None, None)
+        self.change(Change { call: Some((open, answer)), ..Change::default() })
     }
 
     /// Ends a call, and may keep it for as long as an answer.
@@ -268,32 +294,34 @@ impl Store {
         is_kept: bool,
     ) -> impl Future<Output = ()> + use<> {
         let kept = is_kept.then(|| open.clone());
-        self.change(Some((open, Some(answer))), kept, None)
+        self.change(Change { call: Some((open, Some(answer))), kept, ..Change::default() })
     }
 
-    /// Keeps a call that has already ended.
-    pub(super) fn keep(&self, ended: OpenCall) -> impl Future<Output = ()> + use<> {
-        self.change(None, Some(ended), None)
+    pub(super) fn stop_keeping(&self, unkept: Vec<SignedCall>) -> impl Future<Output = ()> + use<> {
+        self.change(Change { unkept, ..Change::default() })
     }
 
     /// Adds a call that has just been signed, together with its cell's record.
     pub(super) fn add(&self, open: OpenCall, record: CellRecord) -> impl Future<Output = ()> + use<> {
         let cell = open.call.cell();
-        self.change(Some((open, None)), None, Some((cell, record)))
+        self.change(Change { call: Some((open, None)), record: Some((cell, record)), ..Change::default() })
     }
 
     pub(super) async fn note(&self, cell: CellId, record: CellRecord) {
-        self.change(None, None, Some((cell, record))).await;
+        self.change(Change { record: Some((cell, record)), ..Change::default() }).await;
     }
 
-    fn change(
+    pub(super) fn note_subnet(
         &self,
-        call: Option<(OpenCall, Option<Answer>)>,
-        kept: Option<OpenCall>,
-        record: Option<(CellId, CellRecord)>,
+        subnet: SubnetId,
+        record: SubnetRecord,
     ) -> impl Future<Output = ()> + use<> {
+        self.change(Change { subnet: Some((subnet, record)), ..Change::default() })
+    }
+
+    fn change(&self, change: Change) -> impl Future<Output = ()> + use<> {
         let (synced, is_synced) = oneshot::channel();
-        _ = self.changes.send(Change { call, kept, record, synced });
+        _ = self.changes.send((change, synced));
         async {
             if is_synced.await.is_err() {
                 future::pending().await
@@ -381,8 +409,11 @@ fn commit(database: &Database, changes: &[Change], now_s: u64) -> Result<()> {
             }
         }
     }
-    let kept = changes.iter().flat_map(|it| &it.kept);
-    kept_calls::keep(&transaction, kept, now_s)?;
+    for (SubnetId(subnet), record) in changes.iter().flat_map(|it| it.subnet) {
+        transaction.open_table(SUBNETS)?.insert(subnet, &to_row(&encode(&subnet), &record)[..])?;
+    }
+    kept_calls::keep(&transaction, changes.iter().flat_map(|it| &it.kept), now_s)?;
+    kept_calls::remove(&transaction, changes.iter().flat_map(|it| &it.unkept))?;
     Ok(transaction.commit()?)
 }
 
@@ -436,6 +467,17 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let open = store_of_version_13(&folder.path().join("store")).open_calls().unwrap().remove(0);
         assert_eq!((open.call, &*open.key.unwrap().text), (call(), "open"));
+    }
+
+    #[test]
+    fn the_open_calls_and_the_identities_of_version_18_are_read() {
+        let open: OpenCall = decode(&encode(&(call(), None::<IdempotencyKey>, None::<Acceptance>))).unwrap();
+        assert!(open.call == call() && open.identity.is_none());
+
+        for name in [None, Some("shop")] {
+            let identity: Identity = decode(&encode(&(0u16, 1u16, name, 1u32))).unwrap();
+            assert_eq!(identity.name(), name);
+        }
     }
 
     /// Bug 841.

@@ -116,7 +116,9 @@ pub fn retired_number(cell: CellId) -> Vec<u8> {
     of_cell(RETIRED_NUMBERS, cell)
 }
 
-/// Rule `orders.same-cell`. The block time at which the cell was created. It is absent if an order, or a version before 18, did that.
+/// Rule `orders.same-cell`. The block time at which the cell was created. It is 0 if an order did that.
+///
+/// It is absent if the cell has been imported, or is from before version 18. A bridge then cannot vouch for its past.
 pub fn creation_time(cell: CellId) -> Vec<u8> {
     of_cell(CREATION_TIMES, cell)
 }

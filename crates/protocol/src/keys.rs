@@ -305,6 +305,11 @@ pub fn cell_nonces(cell: CellId) -> [u8; 8] {
     in_cell(cell, 2)
 }
 
+/// Of the keys of all the cell's [`nonce`]s.
+pub fn nonces(cell: CellId) -> [u8; 8] {
+    in_cell(cell, 2)
+}
+
 /// The client's next [`crate::Nonce`] for this cell; absent means 0.
 #[inline]
 pub fn nonce(cell: CellId, client: &PublicKey) -> [u8; 40] {

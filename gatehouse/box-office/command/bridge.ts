@@ -11,6 +11,7 @@ import { getGlobalDispatcher } from "undici";
 import { explain } from "../shared/event.ts";
 import { networkOf } from "./deploy.ts";
 import { requestText } from "./http-client.ts";
+import { readOrders } from "./orders.ts";
 import type { Provider } from "./provider.ts";
 import { CELL_PREFIX, type Tess } from "./tess.ts";
 
@@ -51,22 +52,38 @@ export class Bridge {
       await office.publicKey(),
       `--seconds=${PASS_SECONDS}`,
     );
+    const { dir } = this.tess.options;
+    const store = join(dir, "client", networkOf(this.tess).id, `bridge-${await office.publicKey()}.redb`);
     const [command, settings] = [
       office.commandLine("bridge", `--pass=${pass}`),
-      this.#config(provider, refundRelay),
+      this.#config(provider, refundRelay, !existsSync(store) && (await this.#hasSettledAll(provider))),
     ];
     const supervise = (): Promise<void> =>
       new Promise((onReady, onFailure) => this.#supervise(command, settings, onReady).catch(onFailure));
     // A backup that was made during a sale may have caught the store in the middle of a change. The event can do without it: each of
     // the office's calls may be repeated, and none has an idempotency key.
     await supervise().catch(async (error: Error) => {
-      const { dir } = this.tess.options;
-      const store = join(dir, "client", networkOf(this.tess).id, `bridge-${await office.publicKey()}.redb`);
       if (!DAMAGED_STORE.test(error.message) || !existsSync(store)) throw error;
       console.error(`${error.message}. Its store is set aside, since the event needs nothing from it.`);
       renameSync(store, `${store}.damaged`);
       await supervise();
     });
+  }
+
+  /**
+   * Whether the cell has settled every charge that the provider has, so that none can be posted again under another key. A new bridge
+   * cannot know that after a move or a restore. Each refund is checked against the ledger anyway.
+   */
+  async #hasSettledAll(provider: Provider): Promise<boolean> {
+    try {
+      const charges = (await provider.ledger(this.id)).filter((it) => it.kind === "charge");
+      const orders = charges.length ? await readOrders(this.tess, this.id) : [];
+      const paid = new Set(orders.flatMap((it) => (it.payment === "Paid" ? it.charge.reference : [])));
+      return charges.every((it) => paid.delete(it.reference));
+    } catch (error) {
+      console.error(`The payments so far cannot be checked: ${(error as Error).message}`);
+      return false;
+    }
   }
 
   async call<T>(method: string, args: object): Promise<{ value: T; height: number }> {
@@ -165,7 +182,7 @@ export class Bridge {
     }
   }
 
-  #config({ url, authorization }: Provider, refundRelay: string): string {
+  #config({ url, authorization }: Provider, refundRelay: string, isNew: boolean): string {
     const quoted = JSON.stringify;
     const outboxes = [
       { name: "charges", acknowledge: "charged", url: `${url}/charges` },
@@ -177,11 +194,14 @@ export class Bridge {
       ),
       `headers = { Authorization = ${quoted(authorization)} }`,
       `posts_at_once = ${POSTS_AT_ONCE}`,
+      `is_new = ${isNew}`,
       // The cell takes this for unclear, and the provider's ledger then settles it.
       "also_final = [202]",
     ]);
     return [
       'listen = "127.0.0.1:0"',
+      // The office's calls name no payment.
+      "keep_calls = false",
       `token_file = ${quoted(this.tess.fileOf(this.id, "token"))}`,
       ...outboxes,
       "",

@@ -251,3 +251,17 @@ test("a key that seals two buyers' details is destroyed only if both are named",
   await organiser.run("forget", ...names, "--confirm");
   assert.deepEqual(areOpen(), [false, false]);
 });
+
+// What is left of bug 4005. The keyring is as a buyer leaves it whose joining a restore has lost.
+test("open bug: the buyer who gets a lost one's number shares that one's sealing key", async () => {
+  const { number } = await organiser.join("4005");
+  const personOf = (buyer: number): string => read("contacts", String(buyer)).person;
+  const lost = personOf(number).replace(`/${number}@`, `/${number + 1}@`);
+  tess("sealing", "key", lost);
+  const keys = keyring();
+
+  const next = await organiser.join("4006");
+
+  const isShared = personOf(next.number) === lost && keyring().length === keys.length;
+  assert(isShared, "the bug is gone, so turn this assertion round");
+});

@@ -36,3 +36,19 @@ test("a rejected refund that was then made by hand is not paid again", () =>
 for (const status of [202, 409, 422, 503])
   test(`a refund that the ledger gets while its posts are answered ${status} ends`, () =>
     refundBehindThePost(`4${status}`, status));
+
+// Bug 4540.
+test("open bug: a refund that is made by hand just as it is posted is paid twice, and the report says so", async () => {
+  const [{ provider }, { number }] = [organiser, await buyStanding("4540", "Ann", 2)];
+  const reference = `${referenceOf(number, 0)}/0`;
+  provider.intercept = () =>
+    void provider.ledger.push({ kind: "refund", reference, amount: 4599, currency: "GBP" });
+
+  await organiser.run("refund", `summer/${number}/0/0`);
+
+  await until("the refund", async () => read("orders", `[${number},0]`).tickets[0].refund === "Refunded");
+  provider.intercept = undefined;
+  const paid = provider.ledger.filter((it) => it.reference === reference);
+  assert.equal(paid.length, 2, "the bug is gone, so turn this assertion round");
+  await assert.rejects(organiser.run("report"), /the provider has repeated the refund/);
+});

@@ -22,7 +22,7 @@ const SERVED: &str = "outbox-cells";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Payer {
     /// The first network that the cell was on.
-    origin: NetworkId,
+    pub(super) origin: NetworkId,
     pub(super) cell: CellId,
     /// Covers the origin, the name's first subnet, the tenant and the cell's name, if it has one.
     name: Option<Hash>,
@@ -54,9 +54,9 @@ impl Payer {
         self.name.filter(|_| self.nth > 0).unwrap_or_else(|| self.key("", None))
     }
 
-    /// Whether an earlier release that has served this cell from the folder gave its entries other keys, as those before 17 do.
-    /// The cell must have been claimed.
-    pub(super) fn had_other_keys(&self, client_folder: &Path) -> Result<bool> {
+    /// Whether bridges from before version 17 give this cell's entries other keys, and none of version 17 has served it from the
+    /// folder. The cell must have been claimed.
+    pub(super) fn may_have_had_other_keys(&self, client_folder: &Path) -> Result<bool> {
         let Self { name: Some(name), nth: nth @ 1.., .. } = *self else { return Ok(false) };
         let note = client_folder.join(SERVED).join(name.to_string()).join(nth.to_string());
         Ok(fs::metadata(&note).with_context(|| format!("cannot read {}", note.display()))?.len() > 0)

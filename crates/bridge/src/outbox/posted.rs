@@ -1,10 +1,14 @@
-//! Holds an outbox back if a restore has lost entries that were posted, and they would come back under other keys.
+//! Holds an outbox back while a payment that it has, or will get, may have been posted under another key.
 //!
-//! That is so if their ids came from the time, as before protocol version 16, or if the settings' name now stands for a cell with
-//! other keys. Only the bridge's folder can show it, since the chain has forgotten.
+//! A payment's key changes only with its cell's identity, with an id that comes from the time, or with a bridge from before
+//! version 17. The folder has a note for each outbox that it has served, by the outbox's keys and not by the settings' words.
 //!
-//! An outbox is also held if a bridge from before version 17 may have posted its open entries, under that release's keys.
+//! * A folder without that note knows nothing of what others have posted. It goes on only if the chain shows the cell's whole past.
+//! * A folder with it goes on, unless ids come from the time and the subnet has been restored since.
+//!
+//! A hold is a file, and the owner's word is to delete it.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -12,15 +16,24 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
-use tess_protocol::{BlockMark, Header, NetworkId, SubnetId, decode, encode};
+use tess_protocol::keys::KeyRange;
+use tess_protocol::{BlockMark, CellId, Header, NetworkId, SubnetId, catalog, decode, encode};
 use tess_session::Session;
 use tess_session::home::sync_name;
 
 use super::payer::Payer;
 use crate::config::OutboxConfig;
+use crate::restores::{mark_of, restored_since};
 
 /// In `DIR/client`. It has a [`Posted`] for each outbox that has been served.
 const FOLDER: &str = "outboxes";
+
+const RESTORED: &str =
+    "This folder has not served the cell before, and a restore may have lost another cell that it stands for";
+const OLDER_BRIDGE: &str = "This folder has not served the cell before, and a bridge from before version 17 may have. Stop any such bridge";
+const MOVED: &str = "This folder has not served the cell before, and its past is on another network";
+const FROM_THE_TIME: &str =
+    "A restore may have lost entries of a module from before version 16, whose ids come from the time";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Posted {
@@ -39,82 +52,152 @@ pub(super) fn is_from_the_time(key: &[u8]) -> bool {
         .is_some_and(|id| (1_577_836_800_000_000..1 << 53).contains(&(u128::from_be_bytes(*id) >> 64)))
 }
 
-/// It must succeed before [`note`]. `may_have_other_keys` counts only the first time, since later entries are this release's own.
-pub(super) fn take_over(session: &Session, config: &OutboxConfig, may_have_other_keys: bool) -> Result<()> {
-    let file = file_of(session, config);
-    let [is_taken_over, hold] = ["taken-over", "held"].map(|it| file.with_extension(it));
-    let mark = |file: &Path| {
-        fs::create_dir_all(file.with_file_name(""))
-            .and_then(|()| File::create(file))
-            .and_then(|_| file.ancestors().take(2).try_for_each(sync_name))
-            .with_context(|| format!("cannot write {}", file.display()))
-    };
-    if may_have_other_keys && !file.try_exists()? && !is_taken_over.try_exists()? {
-        mark(&hold)?;
-        mark(&is_taken_over)?;
-    }
-    ensure!(
-        !hold.try_exists()?,
-        "nothing is posted. A bridge from before version 17 seems to have served this cell, so an entry that it has posted would now get \
-         another key, and be paid twice. Compare the waiting entries with the webhook's records, and have it answer those that it \
-         knows without acting. Then delete {}",
-        hold.display()
-    );
-    Ok(())
-}
-
 /// It must succeed before a payer's first post, and before the first post of any id from the time. `header` is of their reading.
+/// `has_moved_along` says that the bridge has a store from an earlier network.
 pub(super) async fn note(
     session: &Session,
     config: &OutboxConfig,
     payer: Payer,
     header: Header,
     has_ids_from_the_time: bool,
+    has_moved_along: bool,
 ) -> Result<()> {
-    let file = file_of(session, config);
-    let (network, payer) = (session.pool.network().id, payer.identity());
-    let last = read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    if let Some(last) = last.filter(|it| it.network == network) {
-        let may_differ = last.payer != payer || last.has_ids_from_the_time;
-        ensure!(
-            !may_differ || session.pool.has_block(last.subnet, last.block).await?,
-            "nothing is posted. A restore has lost {}, so an entry that was posted then would now get another key, and be paid twice. \
-             Compare the waiting entries with the webhook's records, and have it answer those that it knows without acting. Then delete {}",
-            if last.payer == payer {
-                "entries of a module from before version 16"
-            } else {
-                "the cell that was served before"
-            },
-            file.display()
-        );
-        if last.payer == payer && !has_ids_from_the_time {
-            return Ok(());
+    let (network, identity, name) = (session.pool.network().id, payer.identity(), config.posted_name());
+    let file_for = |words: Vec<u8>| folder_of(session).join(Hash::of(&words).to_string());
+    // Version 18 named its notes by the settings.
+    let files = [encode(&(identity, name)), encode(&(session.tenant, &config.cell, name))].map(file_for);
+    require_no_hold(&files)?;
+    let last = match read(&files[0])? {
+        None => read(&files[1])?.filter(|it| it.payer == identity),
+        last => last,
+    };
+    let is_dated = has_ids_from_the_time || last.as_ref().is_some_and(|it| it.has_ids_from_the_time);
+    let doubt = match last {
+        None => doubt_of_a_newcomer(session, config, payer, has_moved_along).await?,
+        Some(_) if !is_dated => None,
+        Some(last) if last.network != network => Some(FROM_THE_TIME),
+        Some(last) => {
+            restored_since(session, last.subnet, Some(last.block)).await?.0.then_some(FROM_THE_TIME)
         }
+    };
+    if let Some(doubt) = doubt {
+        write(session, &hold_beside(&files[0]), doubt.as_bytes())?;
     }
-    let block = BlockMark { height: header.height, time: header.time, provenance: None };
-    let posted = Posted { network, subnet: header.subnet, payer, block, has_ids_from_the_time };
-    // Bridges that share the folder each have a draft of their own.
-    let draft = file.with_extension(session.client.public().to_string());
-    write(&file, &draft, &posted).with_context(|| format!("cannot write {}", file.display()))
+    let has_ids_from_the_time = if doubt.is_some() { has_ids_from_the_time } else { is_dated };
+    let posted = Posted {
+        network,
+        subnet: header.subnet,
+        payer: identity,
+        block: mark_of(header),
+        has_ids_from_the_time,
+    };
+    write(session, &files[0], &encode(&posted))?;
+    // Another bridge in the folder may have written the note that this one read.
+    require_no_hold(&files)
 }
 
-fn file_of(session: &Session, config: &OutboxConfig) -> PathBuf {
-    let name = Hash::of(&encode(&(session.tenant, &config.cell, config.posted_name())));
-    session.home.path().with_file_name(FOLDER).join(name.to_string())
+/// Why a folder that has no note of the outbox cannot vouch for its past.
+async fn doubt_of_a_newcomer(
+    session: &Session,
+    config: &OutboxConfig,
+    payer: Payer,
+    has_moved_along: bool,
+) -> Result<Option<&'static str>> {
+    if has_lost_a_served_cell(session).await? {
+        return Ok(Some(RESTORED));
+    }
+    if config.is_new {
+        return Ok(None);
+    }
+    let (Session { pool, client, .. }, cell) = (session, payer.cell);
+    let row = vec![KeyRange::only(catalog::creation_time(cell))];
+    // Only a cell that was created on this network since version 18 has one.
+    if pool.read(Some(client), cell.subnet, row).await?.pages[0].entries.is_empty() {
+        if payer.origin != pool.network().id && !has_moved_along {
+            return Ok(Some(MOVED));
+        }
+        if payer.may_have_had_other_keys(&session.home.path().with_file_name(""))? {
+            return Ok(Some(OLDER_BRIDGE));
+        }
+    }
+    let is_restored = Cell::new(restored_since(session, cell.subnet, None).await?.0);
+    let ask = async |subnet| {
+        let is_it = subnet != cell.subnet && restored_since(session, subnet, None).await?.0;
+        is_restored.update(|any| any || is_it);
+        Ok(())
+    };
+    // An outbox that is given by its cell's id is served while other subnets are down.
+    match session.on_subnets(None, ask).await.pop() {
+        Some(error) if !is_restored.get() && config.cell.parse::<CellId>().is_err() => Err(error),
+        _ => Ok(is_restored.get().then_some(RESTORED)),
+    }
+}
+
+/// Data folders that go back by copy leave no record in the chain, but the folder's other notes may show it.
+async fn has_lost_a_served_cell(session: &Session) -> Result<bool> {
+    let files = match fs::read_dir(folder_of(session)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        files => files?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?,
+    };
+    let notes = files.iter().filter(|it| it.extension().is_none()).filter_map(|it| read(it).transpose());
+    for Posted { network, subnet, block, .. } in notes.collect::<Result<Vec<_>>>()? {
+        // A subnet that does not answer is left to the caller, which asks each.
+        if network == session.pool.network().id
+            && !session.pool.has_block(subnet, block).await.unwrap_or(true)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn require_no_hold(notes: &[PathBuf]) -> Result<()> {
+    for hold in notes.iter().map(|it| hold_beside(it)) {
+        let doubt = contents(&hold)?.map(|it| String::from_utf8_lossy(&it).into_owned());
+        ensure!(
+            doubt.is_none(),
+            "nothing is posted, since a payment that has been made could now get another key, and be made twice. {}. \
+             Unless this outbox is a new one, compare its entries with the webhook's records, and have that answer those that it knows \
+             without acting. Then delete {}",
+            doubt.filter(|it| !it.is_empty()).as_deref().unwrap_or(OLDER_BRIDGE),
+            hold.display()
+        );
+    }
+    Ok(())
+}
+
+fn folder_of(session: &Session) -> PathBuf {
+    session.home.path().with_file_name(FOLDER)
+}
+
+fn hold_beside(note: &Path) -> PathBuf {
+    note.with_extension("held")
+}
+
+fn contents(file: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", file.display())),
+    }
 }
 
 fn read(file: &Path) -> Result<Option<Posted>> {
-    match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => Ok(Some(decode(&bytes?)?)),
-    }
+    contents(file)?
+        .map(|it| decode(&it))
+        .transpose()
+        .with_context(|| format!("cannot read {}", file.display()))
 }
 
-fn write(file: &Path, draft: &Path, posted: &Posted) -> std::io::Result<()> {
-    fs::create_dir_all(file.with_file_name(""))?;
-    let mut handle = File::create(draft)?;
-    handle.write_all(&encode(posted))?;
-    handle.sync_all()?;
-    fs::rename(draft, file)?;
-    file.ancestors().take(2).try_for_each(sync_name)
+fn write(session: &Session, file: &Path, bytes: &[u8]) -> Result<()> {
+    // Bridges that share the folder each have a draft of their own.
+    let draft = file.with_extension(session.client.public().to_string());
+    let write = || {
+        fs::create_dir_all(file.with_file_name(""))?;
+        let mut handle = File::create(&draft)?;
+        handle.write_all(bytes)?;
+        handle.sync_all()?;
+        fs::rename(&draft, file)?;
+        file.ancestors().take(2).try_for_each(sync_name)
+    };
+    write().with_context(|| format!("cannot write {}", file.display()))
 }

@@ -1,4 +1,4 @@
-//! The signed calls that have taken effect and may have made ids, kept for as long as answers are.
+//! The signed calls that have taken effect. Each is kept for as long as answers are, or until it is shown to have made no ids.
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,13 +49,18 @@ impl Store {
 
     pub(crate) fn discard(&self, kept: &[KeptCall]) -> Result<()> {
         let transaction = begin(&self.database)?;
-        kept.iter().try_for_each(|it| remove(&transaction, it))?;
+        remove(&transaction, kept.iter().map(|it| &it.call))?;
         Ok(transaction.commit()?)
     }
 
-    /// Makes these calls open again, together with the fillers for the nonces between them. They stay kept, since the
-    /// replicas may turn them away.
-    pub(crate) fn reopen(&self, kept: Vec<KeptCall>, fillers: Vec<SignedCall>) -> Result<()> {
+    /// Makes these calls open again, together with the fillers for the nonces between them, all for the cell that is
+    /// `identity`. They stay kept, since the replicas may turn them away.
+    pub(crate) fn reopen(
+        &self,
+        kept: Vec<KeptCall>,
+        fillers: Vec<SignedCall>,
+        identity: Option<&Identity>,
+    ) -> Result<()> {
         let transaction = begin(&self.database)?;
         for it in &kept {
             // The new answer has a lifetime of its own.
@@ -68,7 +73,8 @@ impl Store {
             kept.into_iter().map(|it| (it.call, it.key)).chain(fillers.into_iter().map(|it| (it, None)))
         {
             let id = call.id().0.0;
-            calls.insert(id, &to_row(&id, &OpenCall::new(call, key))[..])?;
+            let open = OpenCall { identity: identity.cloned(), ..OpenCall::new(call, key) };
+            calls.insert(id, &to_row(&id, &open)[..])?;
         }
         drop(calls);
         Ok(transaction.commit()?)
@@ -116,9 +122,18 @@ pub(super) fn keep<'a>(
     Ok(())
 }
 
-fn remove(transaction: &WriteTransaction, KeptCall { call, replied_s, .. }: &KeptCall) -> Result<()> {
-    let (cell, Nonce(nonce)) = (encode(&call.cell()), call.nonce());
-    transaction.open_table(KEPT)?.remove((&cell[..], nonce))?;
-    transaction.open_table(KEPT_BY_AGE)?.remove((*replied_s, &cell[..], nonce))?;
+pub(super) fn remove<'a>(
+    transaction: &WriteTransaction,
+    calls: impl Iterator<Item = &'a SignedCall>,
+) -> Result<()> {
+    let (mut kept, mut by_age) = (transaction.open_table(KEPT)?, transaction.open_table(KEPT_BY_AGE)?);
+    for call in calls {
+        let (cell, Nonce(nonce)) = (encode(&call.cell()), call.nonce());
+        if let Some(row) = kept.remove((&cell[..], nonce))?
+            && let Ok(KeptCall { replied_s, .. }) = from_row(&cell, row.value())
+        {
+            by_age.remove((replied_s, &cell[..], nonce))?;
+        }
+    }
     Ok(())
 }

@@ -8,8 +8,8 @@ use tess_crypto::Hash;
 use tess_protocol::{CellId, NetworkId, Nonce, SignedCall, decode};
 
 use super::{
-    ANSWER_LIFETIME, ANSWERS, ASKED, BY_AGE, CALLED_BEFORE_18, CELLS, CLOCK, CellRecord, IdempotencyKey,
-    KEYS, OPEN, OpenCall, SINCE_14, SINCE_16, UNVOUCHED, from_row, kept_calls, put_records, summary, to_row,
+    ANSWER_LIFETIME, ANSWERS, ASKED, BY_AGE, CELLS, CLOCK, CellRecord, IdempotencyKey, KEYS, OPEN, OpenCall,
+    SINCE_14, SINCE_16, SUBNETS, UNVOUCHED, from_row, kept_calls, put_records, summary, to_row,
 };
 use crate::answer::Answer;
 use crate::request::Digest;
@@ -39,9 +39,7 @@ pub(super) fn prepare(transaction: &WriteTransaction) -> Result<u64> {
     if !has(SINCE_16.name()) {
         from_version_15(transaction)?;
     }
-    if !has(CALLED_BEFORE_18.name()) {
-        from_version_17(transaction)?;
-    }
+    transaction.open_table(SUBNETS)?;
     transaction.open_table(ASKED)?;
     kept_calls::create_tables(transaction)?;
     let now_s = transaction.open_table(CLOCK)?.get(())?.context("its clock has gone")?.value();
@@ -98,12 +96,4 @@ fn from_version_15(transaction: &WriteTransaction) -> Result<()> {
         records.entry(cell).or_default().raise_to(nonce.next())
     })?;
     put_records(transaction, records)
-}
-
-fn from_version_17(transaction: &WriteTransaction) -> Result<()> {
-    let mut called = transaction.open_table(CALLED_BEFORE_18)?;
-    for row in transaction.open_table(CELLS)?.iter()? {
-        called.insert(row?.0.value(), ())?;
-    }
-    Ok(())
 }

@@ -27,11 +27,6 @@ impl Keyring {
         times.ancestors().take(4).try_for_each(|folder| File::open(folder)?.sync_all())
     }
 
-    /// Whether the person has ever been destroyed here by name.
-    pub fn has_erased(&self, person: &str) -> io::Result<bool> {
-        Ok(self.last_erasure(person, self.tenant)?.is_some())
-    }
-
     pub(super) fn last_erasure(&self, person: &str, tenant: TenantId) -> io::Result<Option<u64>> {
         let mut times = Vec::new();
         for salt in numbers_in(&self.folder.join(ERASURES))? {

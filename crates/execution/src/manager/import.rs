@@ -220,6 +220,7 @@ impl Runner<'_> {
         let row = ctx.row_mut(handle);
         (row.summary.seq, row.methods) = (seq, methods);
         add_to_catalog(ctx, cell, entry);
+        ctx.state.delete(&catalog::creation_time(cell));
         Ok(())
     }
 

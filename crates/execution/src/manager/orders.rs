@@ -152,7 +152,7 @@ impl Runner<'_> {
                 let cell = CellId { number: create.number, ..call.cell() };
                 let answer = self.create(call, create)?;
                 // Rule `orders.same-cell`.
-                self.ctx().state.delete(&catalog::creation_time(cell));
+                self.ctx().state.write(&catalog::creation_time(cell), &tess_protocol::Time::default());
                 Ok(answer)
             }
             Task::UpgradeFrom(from, upgrade) => self.upgrade(
@@ -184,7 +184,8 @@ impl Runner<'_> {
         let Some((number, created_at)) = task.expected_cell() else { return Ok(()) };
         let (cell, state) = (CellId { number, ..manager }, &mut self.ctx().state);
         if state.get(&CellEntry::key(cell)).is_none()
-            || state.read(&catalog::creation_time(cell)) == created_at
+            || state.read::<tess_protocol::Time>(&catalog::creation_time(cell)).unwrap_or_default()
+                == created_at.unwrap_or_default()
         {
             return Ok(());
         }

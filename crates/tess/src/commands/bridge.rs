@@ -30,6 +30,8 @@ pub(crate) struct Args {
 enum LostCalls {
     /// Send the same bytes again, so that their payments keep their keys
     Resend,
+    /// The same, also to cells without names that have been created again under their old numbers
+    ResendByNumber,
     /// Give them up for good
     Discard,
 }
@@ -41,6 +43,7 @@ pub(crate) fn run(
     let config = config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
     let lost_calls = lost_calls.map(|choice| match choice {
         LostCalls::Resend => LostCallsChoice::Resend,
+        LostCalls::ResendByNumber => LostCallsChoice::ResendByNumber,
         LostCalls::Discard => LostCallsChoice::Discard,
     });
     let (runtime, options) =

@@ -13,6 +13,7 @@ mod queries;
 mod ranges;
 mod renumbering;
 mod requests;
+mod unknown_pasts;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -145,6 +146,11 @@ impl Shop {
         );
         eventually("the bridge", async || TcpStream::connect(&self.address).ok()).await;
         bridge
+    }
+
+    fn say_the_outbox_is_new(&self) {
+        self.edit_settings("is_new = true\n", "");
+        self.edit_settings("acknowledge =", "is_new = true\nacknowledge =");
     }
 
     fn bridge_key(&self) -> String {

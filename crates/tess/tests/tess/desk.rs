@@ -95,6 +95,10 @@ impl Running {
         serde_json::from_str(&self.lines.next().expect("it ended early").unwrap()).unwrap()
     }
 
+    pub(crate) fn signal(&self, name: &str) {
+        signal(&self.child, name);
+    }
+
     pub(crate) fn interrupt(mut self) {
         signal(&self.child, "INT");
         assert!(self.child.wait().unwrap().success());

@@ -237,7 +237,7 @@ fn copy_folder(site: &Site, from: &str, to: &str) {
     );
 }
 
-/// Bug 814. A new key without any store, on a network to which nothing has moved, is a new bridge, and is left out.
+/// Bug 814.
 #[tokio::test]
 async fn no_mix_of_key_store_and_move_runs_a_request_twice() {
     let mut shop = Shop::new(1).await;
@@ -264,9 +264,6 @@ async fn no_mix_of_key_store_and_move_runs_a_request_twice() {
             ("new", "whole", [502, 502, if has_moved { 502 } else { 200 }]),
             (".tess/bridge", "whole", [200, 200, 200]),
         ] {
-            if (key, store, has_moved) == ("new", "lost", false) {
-                continue;
-            }
             _ = fs::remove_dir_all(
                 shop.site.path(&format!(".tess/client/{}", shop.site.cluster.network().id)),
             );

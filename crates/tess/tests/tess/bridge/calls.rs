@@ -359,7 +359,7 @@ async fn the_store_has_no_plain_hash_of_a_sealed_value_and_still_knows_a_repeat(
     let first = subscribe("1987-06-23");
     assert_eq!((first.0, &subscribe("1987-06-23"), subscribe("1987-06-24").0), (200, &first, 400));
     shop.site.json("sealing destroy ann --confirm");
-    assert_eq!(subscribe("1987-06-23"), first);
+    assert_eq!([subscribe("1987-06-23").0, subscribe("1987-06-24").0], [502, 502]);
 
     let plain = Hash::of(&encode(&("news", "subscribe", body("1987-06-23"))));
     assert!(!fs::read(shop.store_file()).unwrap().windows(32).any(|it| it == plain.0));

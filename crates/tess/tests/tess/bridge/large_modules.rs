@@ -50,9 +50,11 @@ async fn it_is_deployed_by_a_command_and_by_an_order_and_outlasts_a_restore_and_
     site.restore(&[0], "safe");
     site.suffer(&[0], Fault::Start);
     site.forget_heights();
+    shop.say_the_outbox_is_new();
     assert_eq!(release_of(&shop), 1);
 
     let shop = shop.moved().await;
+    shop.say_the_outbox_is_new();
     assert_eq!(release_of(&shop), 1);
     let _bridge = shop.bridge();
     shop.settle().await;

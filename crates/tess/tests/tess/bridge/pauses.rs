@@ -111,6 +111,7 @@ async fn a_pause_outlasts_a_restore_holds_up_an_acknowledgement_and_stays_behind
     shop.site.restore(&[0], "safe");
     shop.site.suffer(&[0], Fault::Start);
     fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
+    shop.say_the_outbox_is_new();
     let bridge = shop.bridge();
 
     hook.next().answer(200);

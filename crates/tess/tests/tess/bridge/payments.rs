@@ -1,23 +1,27 @@
 //! Each order ends with one charge, or with an entry that is held, whatever a restore or the bridge's folder has lost.
 
+use tess_crypto::Hash;
 use tess_protocol::import::{Lineage, LineageRow};
 use tess_protocol::keys::KeyRange;
-use tess_protocol::{TenantId, decode};
+use tess_protocol::manager::Create;
+use tess_protocol::{TenantId, decode, encode};
 
 use super::outboxes::Hook;
 use super::*;
 
 const CUSTOMERS: [&str; 3] = ["ann", "bob", "cy"];
+/// In the place of a push, it makes ids as the SDK did before version 16.
+pub(super) const ID_FROM_THE_TIME: &str = "CHARGES.waiting().insert(&(u128::from(cell::time_us()) << 64)";
 
 impl Shop {
-    fn restore_from(&self, backup: &str) {
+    pub(super) fn restore_from(&self, backup: &str) {
         self.site.restore(&[0], backup);
         self.site.suffer(&[0], Fault::Start);
         self.site.forget_heights();
         self.site.expect("realign 0", 0, "");
     }
 
-    fn bridge_with(&self, flags: &str) -> Running {
+    pub(super) fn bridge_with(&self, flags: &str) -> Running {
         let log = fs::File::create(self.site.path("bridge.log")).unwrap();
         Running::start(self.site.command(&format!("bridge --config bridge.toml{flags}")).stderr(log))
     }
@@ -27,7 +31,7 @@ impl Shop {
         assert!(status == 503 && held["error"].as_str().unwrap().contains("--lost-calls"), "{status} {held}");
     }
 
-    async fn order_of(&self, customer: &str) -> Value {
+    pub(super) async fn order_of(&self, customer: &str) -> Value {
         self.repeat_until(200, "shop/place", customer, &json!([customer, 500]).to_string()).await["value"]
             .take()
     }
@@ -44,10 +48,6 @@ impl Shop {
 
     /// Leaves the folder as a bridge of that version would have.
     fn age_folder_to(&self, version: u8) {
-        let store = Database::open(self.store_file()).unwrap();
-        let change = store.begin_write().unwrap();
-        assert!(change.delete_table(TableDefinition::<&[u8], ()>::new("called_before_18")).unwrap());
-        change.commit().unwrap();
         fs::remove_dir_all(self.site.path(".tess/client/outboxes")).unwrap();
         for name in fs::read_dir(self.site.path(".tess/client/outbox-cells")).unwrap() {
             let note = name.unwrap().path().join("1");
@@ -58,9 +58,15 @@ impl Shop {
         }
     }
 
-    /// A bridge of that version has posted Ann's charge, and stopped before it had the answer.
+    /// A bridge of that version has posted Ann's charge, and stopped before it had the answer. The shop has no time of creation, as one
+    /// of version 17 has none, because it has been imported.
     async fn left_open_by(version: u8) -> (Self, Hook) {
         let shop = Shop::new(1).await;
+        let bridge = shop.bridge();
+        shop.order_of("bob").await;
+        shop.settle().await;
+        drop(bridge);
+        let shop = shop.moved().await;
         let (hook, bridge) = (Hook::of(&shop), shop.bridge());
         shop.order_of("ann").await;
         let first = hook.next();
@@ -69,12 +75,16 @@ impl Shop {
         (shop, hook)
     }
 
-    /// Returns the file that the warning says to delete.
+    /// The file that a warning says to delete.
+    pub(super) fn hold_in_log(&self) -> Option<String> {
+        let log = fs::read_to_string(self.site.path("bridge.log")).unwrap();
+        Some(log.split_once("Then delete ")?.1.split_once(['\n', '"'])?.0.to_owned())
+    }
+
     async fn holds_its_entries(&self, hook: &Hook) -> String {
         let warning = async || {
             assert!(hook.0.try_recv().is_err(), "the entry was posted");
-            let log = fs::read_to_string(self.site.path("bridge.log")).unwrap();
-            Some(log.split_once("Then delete ")?.1.split(['\n', '"']).next()?.to_owned())
+            self.hold_in_log()
         };
         eventually("a warning", warning).await
     }
@@ -212,7 +222,76 @@ async fn a_cell_with_another_number_goes_on_once_its_lost_calls_are_discarded() 
     assert_eq!(shop.repeat_until(200, "north/place", "bob", r#"["bob", 500]"#).await["value"], 1);
 }
 
-/// Bug 4283.
+/// Bug 4280.
+#[tokio::test]
+async fn an_open_call_does_not_run_in_a_cell_that_has_taken_its_number_while_the_bridge_was_stopped() {
+    swap_numbers_under_an_open_call(true).await;
+}
+
+/// Bug 4280.
+#[tokio::test]
+async fn an_open_call_does_not_run_in_a_cell_that_has_taken_its_number_while_the_bridge_was_cut_off() {
+    swap_numbers_under_an_open_call(false).await;
+}
+
+/// North's subnet goes down just before the order is signed. The call before it fails, so nothing else is kept for north.
+async fn swap_numbers_under_an_open_call(is_restarted: bool) {
+    let shop = Shop::new(1).await;
+    let open = |name| shop.site.json(&format!("deploy probe.wasm --name {name}"));
+    shop.site.back_up("safe");
+    _ = ["south", "north"].map(open);
+    shop.site.json("call north add 1");
+    let bridge = shop.bridge_with(" --timeout 2");
+    shop.repeat_until(422, "north/add", "overflow", &format!("[{}]", u64::MAX)).await;
+    // The bridge signs only while it remembers the cell, which it forgets every 10 s.
+    let is_open = async || {
+        shop.site.suffer(&[0], Fault::Start);
+        (shop.ask("/read/north", &[]).0 == 200).then(|| shop.site.suffer(&[0], Fault::Kill))?;
+        (shop.call("north/add", "ann", "[500]").0 == 504).then_some(())
+    };
+    eventually("an open call", is_open).await;
+    bridge.signal(if is_restarted { "KILL" } else { "STOP" });
+
+    shop.restore_from("safe");
+    _ = ["north", "south"].map(open);
+    let bridge = if is_restarted { shop.bridge_with(" --timeout 2") } else { bridge };
+    bridge.signal("CONT");
+
+    let is_answered = async || Some(shop.call("north/add", "ann", "[500]").0).filter(|it| *it != 504);
+    assert_eq!(eventually("a last answer", is_answered).await, 502);
+    assert_eq!(shop.site.json("call south add 0")["value"], 0);
+    drop(bridge);
+    shop.restore_from("safe");
+    _ = ["south", "north"].map(open);
+    let _bridge = shop.bridge_with(" --lost-calls resend");
+    assert_eq!(shop.repeat_until(200, "north/add", "ann", "[500]").await["value"], 500);
+}
+
+/// Bug 4280.
+#[tokio::test]
+async fn lost_calls_go_to_a_new_cell_without_a_name_only_if_the_owner_says_that_its_number_is_right() {
+    let shop = Shop::new(1).await;
+    let (module, args) = (Hash::of(&module("examples/checkout")), hex::decode(shop.bridge_key()).unwrap());
+    let create = hex::encode(encode(&Create { number: 7, name: None, module, args }));
+    let (open, order) = (|| shop.site.json(&format!("call 0.1.0 create --hex {create}")), r#"["ann", 500]"#);
+    shop.site.back_up("safe");
+    open();
+    let bridge = shop.bridge();
+    shop.repeat_until(200, "0.1.7/place", "ann", order).await;
+    drop(bridge);
+    shop.restore_from("safe");
+    open();
+
+    let bridge = shop.bridge_with(" --lost-calls resend");
+    assert_eq!(shop.call("0.1.7/place", "ann", order).0, 502);
+    assert!(fs::read_to_string(shop.site.path("bridge.log")).unwrap().contains("resend-by-number"));
+    drop(bridge);
+
+    let _bridge = shop.bridge_with(" --lost-calls resend-by-number");
+    assert_eq!(shop.repeat_until(200, "0.1.7/place", "ann", order).await["value"], 1);
+}
+
+/// Bug 4283. The bridge is killed as soon as it has answered.
 #[tokio::test]
 async fn a_call_is_kept_though_its_cell_has_only_just_begun_to_make_ids() {
     let shop = Shop::new(1).await;
@@ -227,19 +306,6 @@ async fn a_call_is_kept_though_its_cell_has_only_just_begun_to_make_ids() {
     shop.order_of("ann").await;
     shop.site.json("deploy checkout.wasm --name shop");
     shop.order_of("bob").await;
-    shop.settle().await;
-    let is_kept = async || {
-        let copy = shop.site.path("store-copy");
-        fs::copy(shop.store_file(), &copy).unwrap();
-        let store = Database::open(copy).ok()?;
-        let kept = redb::ReadableDatabase::begin_read(&store)
-            .ok()?
-            .open_table(TableDefinition::<(&[u8], u64), &[u8]>::new("kept"))
-            .ok()?;
-        let mut rows = redb::ReadableTable::iter(&kept).ok()?;
-        rows.any(|row| row.is_ok_and(|it| it.1.value().windows(5).any(|it| it == b"place"))).then_some(())
-    };
-    eventually("the call to be kept", is_kept).await;
     drop(bridge);
 
     shop.restore_from("safe");
@@ -294,6 +360,8 @@ async fn a_basket_is_charged_once_though_the_store_or_the_chain_or_both_have_los
     for is_restored in [false, false, true] {
         if is_restored {
             shop.restore_from("safe");
+            // It would otherwise be held, and this is to show the keys.
+            shop.say_the_outbox_is_new();
         }
         fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
         let _bridge = shop.bridge_with(" --forget-lost-keys");
@@ -357,9 +425,8 @@ async fn entries_that_version_17_has_posted_are_not_held() {
     assert_eq!(hook.next().value["customer"], "ann");
 }
 
-/// What is left of bug 4015.
+/// Bug 4015.
 #[tokio::test]
-#[should_panic(expected = "the entry was posted")]
 async fn entries_that_an_older_bridge_has_posted_are_held_by_one_with_another_store() {
     let (shop, hook) = Shop::left_open_by(16).await;
     let _bridge = shop.bridge_with(" --key another.key");
@@ -367,9 +434,8 @@ async fn entries_that_an_older_bridge_has_posted_are_held_by_one_with_another_st
     shop.holds_its_entries(&hook).await;
 }
 
-/// What is left of bug 4023. The house makes no ids, but the bridge cannot know that of the cells to which it forwards.
+/// Bug 4023. The house makes no ids, but the bridge cannot know that of the cells to which it forwards.
 #[tokio::test]
-#[should_panic(expected = "bug 4023")]
 async fn a_lost_call_without_a_key_is_sent_again_if_it_was_forwarded() {
     let shop = Shop::new(1).await;
     for (name, folder) in [("house", "testing/cells/lots"), ("lot", "testing/cells/lot")] {
@@ -391,20 +457,18 @@ async fn a_lost_call_without_a_key_is_sent_again_if_it_was_forwarded() {
     assert_eq!(status_of("lot/vase"), 200, "bug 4023");
 }
 
-/// What is left of bug 814.
+/// Bug 814.
 #[tokio::test]
-#[should_panic(expected = "bug 814")]
 async fn a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder() {
     let shop = Shop::new(1).await;
-    let count_after_a_request_to = async |_bridge: Running| {
-        shop.repeat_until(200, "counter/add", "key", "[1]").await;
-        shop.read("counter/count")
-    };
-    let first = count_after_a_request_to(shop.bridge()).await;
+    let bridge = shop.bridge();
+    shop.repeat_until(200, "counter/add", "key", "[1]").await;
+    drop(bridge);
 
     fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
 
-    assert_eq!(count_after_a_request_to(shop.bridge_with(" --key another.key")).await, first, "bug 814");
+    let _bridge = shop.bridge_with(" --key another.key");
+    assert_eq!((shop.call("counter/add", "key", "[1]").0, shop.site.add(0)), (502, json!(1)));
 }
 
 /// Bug 2005.
@@ -413,22 +477,19 @@ async fn entries_with_ids_from_the_time_are_held_once_a_restore_has_lost_one() {
     lose_an_id_from_the_time("dated", |_| {}).await;
 }
 
-/// What is left of bug 2005.
+/// Bug 2005.
 #[tokio::test]
-#[should_panic(expected = "the entry was posted")]
 async fn entries_with_ids_from_the_time_are_held_by_a_bridge_with_a_new_folder() {
     let forget = |shop: &Shop| fs::remove_dir_all(shop.site.path(".tess/client")).unwrap();
     lose_an_id_from_the_time("dated-anew", forget).await;
 }
 
-/// The cell makes ids as the SDK did before version 16.
 async fn lose_an_id_from_the_time(crate_name: &str, after_the_restore: impl Fn(&Shop)) {
     let shop = Shop::new(1).await;
     let hook = Hook::of(&shop);
-    let from_the_time = "CHARGES.waiting().insert(&(u128::from(cell::time_us()) << 64)";
     shop.deploy_edited_checkout(
         crate_name,
-        &[("CHARGES.push(&cell::new_id(&(&customer, pence))", from_the_time)],
+        &[("CHARGES.push(&cell::new_id(&(&customer, pence))", ID_FROM_THE_TIME)],
         "",
     );
     let place = || shop.site.json("call shop place ann 500 --key .tess/bridge.key");
@@ -453,9 +514,8 @@ async fn entries_are_held_if_a_restore_has_lost_the_cell_that_was_served() {
     lose_the_served_cell(|_, _| {}).await;
 }
 
-/// What is left of bug 3073.
+/// Bug 3073.
 #[tokio::test]
-#[should_panic(expected = "the entry was posted")]
 async fn entries_of_a_lost_cell_are_held_though_the_settings_now_name_it_in_another_way() {
     lose_the_served_cell(|shop, number| shop.edit_settings(number, "'renamed'")).await;
 }
@@ -538,7 +598,10 @@ async fn a_request_gets_no_others_answer_when_the_key_to_its_sealed_field_cannot
     assert_eq!(["ann", "bob"].map(status), [502, 502]);
     fs::write(&file, key).unwrap();
     shop.site.json("sealing destroy ann --confirm");
-    assert_eq!(["ann", "bob"].map(status), [200, 502]);
+    assert_eq!(["ann", "bob"].map(status), [502, 502]);
+    shop.site.json("sealing key bob");
+    shop.site.json("sealing destroy bob --confirm");
+    assert_eq!(status("bob"), 502);
 }
 
 /// Bug 4321. The cell counts each message that it runs.

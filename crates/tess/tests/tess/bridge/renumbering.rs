@@ -39,8 +39,9 @@ impl Chain {
         Self { hook: Hook::of(&shop), shop }
     }
 
-    /// Nothing outside the network remembers what was lost.
+    /// Nothing outside the network remembers what was lost, and the owner lets the entries go, so that their keys show.
     fn restore_and_forget(&self) {
+        self.shop.say_the_outbox_is_new();
         self.shop.site.restore(&[0], "safe");
         self.shop.site.suffer(&[0], Fault::Start);
         fs::remove_dir_all(self.shop.site.path(".tess/client")).unwrap();

@@ -1,0 +1,252 @@
+//! One call, from when it has its place until its last answer.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use hyper::StatusCode;
+use tess_client::{Error, Receipt};
+use tess_protocol::{CellId, Failure, SignedCall, Verdict};
+use tess_session::outcomes::{self, Method};
+use tokio::time::sleep;
+
+use super::{AnswerSender, Calls};
+use crate::addressees::Check;
+use crate::answer::Answer;
+use crate::identity::Identity;
+use crate::request::CallRequest;
+use crate::rooms::Room;
+use crate::store::OpenCall;
+use crate::{disk, freshness};
+
+/// How often the replicas are asked about an accepted call that they turn away.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// By this long after a state was read, every replica that still takes calls has reached it.
+const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
+const ADDRESSEE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A call's place among those under way, through which its answers reach the requests that wait for them.
+pub(super) struct Place {
+    pub(super) calls: Rc<Calls>,
+    pub(super) key: Option<String>,
+    pub(super) answers: AnswerSender,
+    pub(super) _room: Option<Room>,
+}
+
+impl Place {
+    pub(super) async fn begin(self, request: CallRequest, cell: CellId) {
+        let calls = &self.calls;
+        if let Err(answer) = calls.require_new_to_others(&request, Some(cell)).await {
+            return self.tell(answer);
+        }
+        for _ in 0..2 {
+            let (mut open, record, method) = match calls.sign(&request).await {
+                Ok(signed) => signed,
+                Err(answer) => return self.tell(answer),
+            };
+            self.await_store(&open.call, calls.store.add(open.clone(), record)).await;
+            let Some(sent) = self.send(&open).await else { return };
+            let Some((answer, verdict)) = self.last_answer(&mut open, Some(method), sent).await else {
+                return;
+            };
+            if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
+                calls.cells.forget(&request.cell);
+            }
+            if self.end(open, answer, verdict).await {
+                return;
+            }
+        }
+        self.ask_for_repeat();
+    }
+
+    pub(super) async fn finish(
+        self,
+        mut open: OpenCall,
+        method: Option<Rc<Method>>,
+        sent: tess_client::Answer<Receipt>,
+    ) {
+        let Some((answer, verdict)) = self.last_answer(&mut open, method, sent).await else { return };
+        if !self.end(open, answer, verdict).await {
+            self.ask_for_repeat();
+        }
+    }
+
+    /// The client sends a cell's earlier calls along with a later one, so this waits while any of those is checked.
+    pub(super) async fn send(&self, open: &OpenCall) -> Option<tess_client::Answer<Receipt>> {
+        let (Calls { session, addressees, .. }, cell) = (&*self.calls, open.call.cell());
+        if !addressees.is_checking(cell) {
+            return Some(self.calls.send(open));
+        }
+        while !addressees.await_checks(session, cell).await {
+            self.tell_unreadable(open);
+        }
+        Box::pin(self.send_again(open, addressees.begin_check(cell))).await
+    }
+
+    fn tell_unreadable(&self, open: &OpenCall) {
+        let why = "the call's subnet cannot be read. The bridge will send the call when it can";
+        self.tell(Answer::new(StatusCode::GATEWAY_TIMEOUT, &outcomes::open(&open.call, "unknown", why)));
+    }
+
+    /// Sends the call again, unless its number now stands for another cell. It is then ended, and kept as a lost call.
+    pub(super) async fn send_again(
+        &self,
+        open: &OpenCall,
+        check: Check,
+    ) -> Option<tess_client::Answer<Receipt>> {
+        let Calls { session, addressees, lost, store, .. } = &*self.calls;
+        loop {
+            match addressees.has_changed(session, open).await {
+                Ok(false) => return Some(self.calls.send(open)),
+                Ok(true) => break,
+                Err(_) => self.tell_unreadable(open),
+            }
+            sleep(ADDRESSEE_RETRY_INTERVAL).await;
+        }
+        session.client.abandon(&open.call);
+        let why = "a restore has lost the call's cell, and its number now stands for another, so the call is not sent again";
+        let answer = Answer::new(StatusCode::BAD_GATEWAY, &outcomes::open(&open.call, "unknown", why));
+        self.await_store(&open.call, store.end(open.clone(), answer.clone(), lost.keeps_calls)).await;
+        if lost.keeps_calls {
+            lost.note_kept(session, open);
+            lost.look_again();
+        }
+        drop(check);
+        self.tell(answer);
+        None
+    }
+
+    /// Sends the call until it has a verdict, or the replicas will give none. It tells what is known meanwhile.
+    /// It gives `None` if [`Self::send_again`] has ended the call.
+    async fn last_answer(
+        &self,
+        open: &mut OpenCall,
+        method: Option<Rc<Method>>,
+        mut sent: tess_client::Answer<Receipt>,
+    ) -> Option<(Answer, Option<Verdict>)> {
+        let (calls, call) = (&self.calls, &open.call.clone());
+        let without_verdict = |status, word, why: &str| Answer::new(status, &outcomes::open(call, word, why));
+        let mut idle_at = None;
+        let receipt = loop {
+            let is_verdict_due = idle_at.is_some_and(|it: Instant| it.elapsed() > REPLICA_LAG_MAX);
+            let error = match sent.await {
+                Ok(receipt) => break receipt,
+                Err(error) => error,
+            };
+            if let Some(accepted) = error.acceptance()
+                && open.accepted.replace(accepted) != Some(accepted)
+            {
+                self.await_store(call, calls.store.write(open.clone(), None)).await;
+            }
+            let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
+            match error {
+                Error::Pending { rejection: None, .. } => {}
+                _ if is_turned_away && is_verdict_due => {
+                    let why = "the call was accepted, but the replicas no longer have its verdict. It has finished, unless a restore from a backup has lost it";
+                    return Some((without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None));
+                }
+                // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
+                _ if open.accepted.is_some() => {
+                    if is_turned_away
+                        && idle_at.is_none()
+                        && Box::pin(calls.is_idle(call.cell())).await.unwrap_or(false)
+                    {
+                        idle_at = Some(Instant::now());
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
+                Error::Unknown { .. } if !is_turned_away => {
+                    self.tell(without_verdict(StatusCode::GATEWAY_TIMEOUT, "unknown", &why));
+                }
+                Error::Rejected(_) => {
+                    return Some((without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None));
+                }
+                // The replicas will not take it. It may have run before, and its nonce may now go to another call.
+                _ => return Some((without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None)),
+            }
+            sent = Box::pin(self.send_again(open, calls.addressees.begin_check(call.cell()))).await?;
+            match open.accepted {
+                Some(accepted) => {
+                    self.tell(Box::pin(freshness::pending(&calls.session, open, accepted)).await);
+                    // Nothing waits for this, since an earlier time only turns a 202 into a 504.
+                    drop(calls.store.write(open.clone(), None));
+                }
+                None => {
+                    let look =
+                        calls.lost.look(&calls.session, &calls.store, call.cell(), open.identity.as_ref());
+                    if Box::pin(look).await.is_ok() {
+                        Box::pin(calls.fill_gaps_before(call)).await;
+                    }
+                }
+            }
+        };
+        calls.cells.freshness.note_answer(&calls.session, receipt.certificate.header);
+        let status = match receipt.verdict {
+            Verdict::Replied(_) => StatusCode::OK,
+            Verdict::Refused(_) => StatusCode::CONFLICT,
+            Verdict::Failed(Failure::Unfinished(_)) => StatusCode::FAILED_DEPENDENCY,
+            _ => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        let json = outcomes::ended(&calls.session, method.as_deref(), call, &receipt).await;
+        Some((Answer::new(status, &json), Some(receipt.verdict)))
+    }
+
+    /// Returns whether the request has ended with the call.
+    async fn end(&self, mut open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
+        let call = &open.call.clone();
+        // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
+        if verdict == Some(Verdict::Failed(Failure::other_types())) {
+            self.await_store(call, self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)))
+                .await;
+            return false;
+        }
+        // The first steps of an unfinished call stand.
+        let has_effect =
+            matches!(verdict, Some(Verdict::Replied(_) | Verdict::Failed(Failure::Unfinished(_))));
+        let (Calls { session, lost, store, .. }, is_kept) =
+            (&*self.calls, has_effect && self.calls.lost.keeps_calls);
+        if is_kept && open.identity.is_none() {
+            open.identity =
+                Box::pin(Identity::of(session, Some(&session.client), call.cell())).await.ok().flatten();
+        }
+        // Until this is on the disk the call is open there, so the next run would keep it.
+        let written = store.end(open.clone(), answer.clone(), is_kept);
+        let must_be_written = is_kept && open.may_make_ids || self.key.is_some();
+        match is_kept {
+            true if open.may_make_ids => lost.note_kept(session, &open),
+            true => self.calls.keep_until_checked(open),
+            false => {}
+        }
+        if must_be_written {
+            self.await_store(call, written).await;
+        }
+        self.tell(answer);
+        true
+    }
+
+    /// The call goes on when the disk does, so those who wait for it meanwhile are told that its outcome is unknown.
+    async fn await_store(&self, call: &SignedCall, write: impl Future<Output = ()>) {
+        let mut write = pin!(write);
+        while disk::in_time(&self.calls.session, &mut write).await.is_none() {
+            let json = outcomes::open(call, "unknown", "the disk of the bridge's store does not answer");
+            self.tell(Answer::new(StatusCode::GATEWAY_TIMEOUT, &json));
+        }
+    }
+
+    fn ask_for_repeat(&self) {
+        let why = "the call did not run, because the cell has just been upgraded; try again";
+        self.tell(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
+    }
+
+    fn tell(&self, answer: Answer) {
+        self.answers.send_replace(Some(answer));
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        if let Some(key) = &self.key {
+            self.calls.keyed.borrow_mut().remove(key);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Tells whether a subnet has been restored from a backup. The chain records that itself, so a new folder or an older copy learns it too.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use tess_client::{Page, Reading};
+use tess_protocol::keys::{self, KeyRange};
+use tess_protocol::{BlockMark, Fork, Header, Height, SubnetId, decode};
+use tess_session::Session;
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use super::store::{ANSWER_LIFETIME, Store, SubnetRecord};
+use super::upstream::Sessions;
+
+const SUSPICION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A bridge that stops this soon after a restore needs the owner's word, as if it had been stopped during it.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(super) fn mark_of(header: Header) -> BlockMark {
+    BlockMark { height: header.height, time: header.time, provenance: None }
+}
+
+/// The value of a page that was read for one key.
+pub(super) fn row_in<T: borsh::BorshDeserialize>(page: &Page) -> Result<Option<T>> {
+    Ok(page.entries.first().map(|(_, row)| decode(row)).transpose()?)
+}
+
+/// Whether the subnet has been restored since it had that block, or ever. Also returns the block at which that was read.
+pub(super) async fn restored_since(
+    Session { pool, client, .. }: &Session,
+    subnet: SubnetId,
+    since: Option<BlockMark>,
+) -> Result<(bool, BlockMark)> {
+    let rows = [keys::suspected_restore(), keys::forks(), keys::cleared_restore(), keys::time_gaps()];
+    let began = Instant::now();
+    let Reading { certificate, pages, .. } = loop {
+        let ranges = Vec::from_iter(rows.iter().cloned().map(KeyRange::only));
+        let reading = pool.allowing_any_age().read(Some(client), subnet, ranges).await?;
+        // Rule `restore.suspected`. The makers of the next few blocks settle it.
+        if row_in::<u8>(&reading.pages[0])? != Some(0) {
+            break reading;
+        }
+        ensure!(
+            began.elapsed() < pool.timeout(),
+            "subnet {subnet} cannot yet tell whether it has been restored"
+        );
+        sleep(SUSPICION_POLL_INTERVAL).await;
+    };
+    let forks: Vec<Fork> = row_in(&pages[1])?.unwrap_or_default();
+    // Before version 18 a restore left only the height of its `realign`.
+    let last = forks.iter().map(|it| it.highest).max().or(row_in::<Height>(&pages[2])?);
+    let now = mark_of(certificate.header);
+    let Some(since) = since else { return Ok((last.is_some(), now)) };
+    let gaps: tess_protocol::TimeGaps = row_in(&pages[3])?.unwrap_or_default();
+    let seems_lost = since.height >= now.height && since != now || gaps.contains(since.time);
+    Ok((last > Some(since.height) || seems_lost && !pool.has_block(subnet, since).await?, now))
+}
+
+/// Tells whether a subnet was restored while the store was closed. The store may then be an older copy, and the chain has lost the
+/// nonces that would show it. A store that is open through a restore has had every call.
+pub(super) struct MissedRestores {
+    /// Whether the owner has said that the store has missed no call which will be repeated.
+    is_vouched_for: bool,
+    /// By subnet, the store's time until which it is in doubt.
+    doubts: RefCell<HashMap<SubnetId, Rc<OnceCell<u64>>>>,
+}
+
+impl MissedRestores {
+    pub(super) fn new(is_vouched_for: bool) -> Self {
+        Self { is_vouched_for, doubts: RefCell::default() }
+    }
+
+    pub(super) async fn is_in_doubt(
+        &self,
+        session: &Session,
+        store: &Store,
+        subnet: SubnetId,
+    ) -> Result<bool> {
+        Ok(self.doubted_until_s(session, store, subnet).await? > store.now_s())
+    }
+
+    async fn doubted_until_s(&self, session: &Session, store: &Store, subnet: SubnetId) -> Result<u64> {
+        let judge = async || {
+            let last = store.subnet_record(subnet)?;
+            let (is_restored, block) = restored_since(session, subnet, last.map(|it| it.block)).await?;
+            let doubted_until_s = match last {
+                _ if self.is_vouched_for => 0,
+                // An earlier release has noted no blocks.
+                None if !store.may_replace_another() => 0,
+                _ if is_restored => store.now_s() + ANSWER_LIFETIME.as_secs(),
+                _ => last.map_or(0, |it| it.doubted_until_s),
+            };
+            drop(store.note_subnet(subnet, SubnetRecord { block, doubted_until_s }));
+            anyhow::Ok(doubted_until_s)
+        };
+        let doubt = self.doubts.borrow_mut().entry(subnet).or_default().clone();
+        doubt.get_or_try_init(|| Box::pin(judge())).await.copied()
+    }
+
+    /// Keeps noting each subnet's newest block, so that the next run does not doubt a restore that this one has been through.
+    pub(super) async fn follow(&self, session: &Sessions, store: &Store) {
+        let note = async |subnet| {
+            let doubted_until_s = self.doubted_until_s(session, store, subnet).await?;
+            let (_, block) = restored_since(session, subnet, None).await?;
+            store.note_subnet(subnet, SubnetRecord { block, doubted_until_s }).await;
+            anyhow::Ok(())
+        };
+        loop {
+            join_all(session.pool.network().subnet_ids().map(note)).await;
+            sleep(FOLLOW_INTERVAL).await;
+        }
+    }
+}
