@@ -36,7 +36,7 @@ Two small changes in the core let the chain show this. An order's cell now has t
 
 Plain first use needs nothing: a network that was never restored, and a cell that only its owners have called. Otherwise there is one step, once.
 
-- On a network that has ever been restored, each outbox that is new to a folder needs a file deleted, or `is_new`. A new store needs `--forget-lost-keys` for a cell that makes ids or forwards calls.
+- On a network that has ever been restored, each outbox that is new to a folder needs a file deleted, or `is_new`. A store that is new, or from an earlier release, needs `--forget-lost-keys` for a cell that makes ids or forwards calls.
 - So does a first bridge of a cell that already has users, and a second bridge in another folder.
 - After a restore, a bridge that was stopped needs `--lost-calls` even if it has lost no call.
 - A bridge reads each subnet, and writes a row, every 30 s.

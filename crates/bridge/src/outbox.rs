@@ -56,6 +56,8 @@ pub(super) struct Outbox {
     room_for_repeats: Arc<Semaphore>,
     quiet_until: Cell<Instant>,
     has_warned_of_old_ids: Cell<bool>,
+    /// As [`OutboxConfig::is_new`]. That word is not for a cell that replaces the first while the bridge runs.
+    is_new: Cell<bool>,
     /// The cell that the settings name.
     cell: Cell<Option<CellId>>,
     /// The cell that was last read, and the first network that it was on.
@@ -105,6 +107,7 @@ impl Outbox {
             room_for_repeats: Semaphore::new(ATTEMPTS_MAX).into(),
             quiet_until,
             has_warned_of_old_ids: Cell::default(),
+            is_new: Cell::new(config.is_new),
             cell: Cell::default(),
             origin: Cell::default(),
         }))
@@ -175,15 +178,7 @@ impl Outbox {
                 |key: &Bytes| posted::is_from_the_time(key) && !by_key.contains_key(key);
             let has_ids_from_the_time = page.entries.iter().any(|(key, _)| is_new_from_the_time(key));
             if served.is_none() || has_ids_from_the_time {
-                posted::note(
-                    &self.session,
-                    &self.config,
-                    payer,
-                    page.certificate.header,
-                    has_ids_from_the_time,
-                    self.calls.has_former_store(),
-                )
-                .await?;
+                posted::note(self, payer, page.certificate.header, has_ids_from_the_time).await?;
                 *served = Some(payer);
             }
             let module = self.cells.module(cell, page.summary.module).await.map_err(cause)?;

@@ -88,12 +88,10 @@ impl MissedRestores {
         let judge = async || {
             let last = store.subnet_record(subnet)?;
             let (is_restored, block) = restored_since(session, subnet, last.map(|it| it.block)).await?;
-            let doubted_until_s = match last {
-                _ if self.is_vouched_for => 0,
-                // An earlier release has noted no blocks.
-                None if !store.may_replace_another() => 0,
-                _ if is_restored => store.now_s() + ANSWER_LIFETIME.as_secs(),
-                _ => last.map_or(0, |it| it.doubted_until_s),
+            let doubted_until_s = match (self.is_vouched_for, is_restored) {
+                (true, _) => 0,
+                (false, true) => store.now_s() + ANSWER_LIFETIME.as_secs(),
+                (false, false) => last.map_or(0, |it| it.doubted_until_s),
             };
             drop(store.note_subnet(subnet, SubnetRecord { block, doubted_until_s }));
             anyhow::Ok(doubted_until_s)

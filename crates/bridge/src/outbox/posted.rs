@@ -21,8 +21,7 @@ use tess_protocol::{BlockMark, CellId, Header, NetworkId, SubnetId, catalog, dec
 use tess_session::Session;
 use tess_session::home::sync_name;
 
-use super::payer::Payer;
-use crate::config::OutboxConfig;
+use super::{Outbox, Payer};
 use crate::restores::{mark_of, restored_since};
 
 /// In `DIR/client`. It has a [`Posted`] for each outbox that has been served.
@@ -53,15 +52,13 @@ pub(super) fn is_from_the_time(key: &[u8]) -> bool {
 }
 
 /// It must succeed before a payer's first post, and before the first post of any id from the time. `header` is of their reading.
-/// `has_moved_along` says that the bridge has a store from an earlier network.
 pub(super) async fn note(
-    session: &Session,
-    config: &OutboxConfig,
+    outbox: &Outbox,
     payer: Payer,
     header: Header,
     has_ids_from_the_time: bool,
-    has_moved_along: bool,
 ) -> Result<()> {
+    let (session, config) = (&**outbox.session, &outbox.config);
     let (network, identity, name) = (session.pool.network().id, payer.identity(), config.posted_name());
     let file_for = |words: Vec<u8>| folder_of(session).join(Hash::of(&words).to_string());
     // Version 18 named its notes by the settings.
@@ -73,7 +70,7 @@ pub(super) async fn note(
     };
     let is_dated = has_ids_from_the_time || last.as_ref().is_some_and(|it| it.has_ids_from_the_time);
     let doubt = match last {
-        None => doubt_of_a_newcomer(session, config, payer, has_moved_along).await?,
+        None => doubt_of_a_newcomer(outbox, payer).await?,
         Some(_) if !is_dated => None,
         Some(last) if last.network != network => Some(FROM_THE_TIME),
         Some(last) => {
@@ -92,28 +89,25 @@ pub(super) async fn note(
         has_ids_from_the_time,
     };
     write(session, &files[0], &encode(&posted))?;
+    outbox.is_new.set(false);
     // Another bridge in the folder may have written the note that this one read.
     require_no_hold(&files)
 }
 
 /// Why a folder that has no note of the outbox cannot vouch for its past.
-async fn doubt_of_a_newcomer(
-    session: &Session,
-    config: &OutboxConfig,
-    payer: Payer,
-    has_moved_along: bool,
-) -> Result<Option<&'static str>> {
+async fn doubt_of_a_newcomer(outbox: &Outbox, payer: Payer) -> Result<Option<&'static str>> {
+    let (session, config) = (&**outbox.session, &outbox.config);
+    if outbox.is_new.get() {
+        return Ok(None);
+    }
     if has_lost_a_served_cell(session).await? {
         return Ok(Some(RESTORED));
-    }
-    if config.is_new {
-        return Ok(None);
     }
     let (Session { pool, client, .. }, cell) = (session, payer.cell);
     let row = vec![KeyRange::only(catalog::creation_time(cell))];
     // Only a cell that was created on this network since version 18 has one.
     if pool.read(Some(client), cell.subnet, row).await?.pages[0].entries.is_empty() {
-        if payer.origin != pool.network().id && !has_moved_along {
+        if payer.origin != pool.network().id && !outbox.calls.has_former_store() {
             return Ok(Some(MOVED));
         }
         if payer.may_have_had_other_keys(&session.home.path().with_file_name(""))? {
