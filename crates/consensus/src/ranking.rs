@@ -20,6 +20,8 @@
 
 use std::cmp::Reverse;
 
+use arrayvec::ArrayVec;
+use tess_protocol::limits::SUBNET_NODES_MAX;
 use tess_protocol::{Block, NodeIndex, NodeSet, Opinion, Rank};
 use tess_signer::Committee;
 
@@ -27,16 +29,18 @@ use tess_signer::Committee;
 const OPINION_HEIGHTS_PER_NODE: u64 = 4;
 
 /// The order of makers for the children of one block.
-pub(crate) struct Ranking(Vec<NodeIndex>);
+pub(crate) struct Ranking(ArrayVec<NodeIndex, SUBNET_NODES_MAX>);
 
 impl Ranking {
     /// `shuffle` is the beacon's order. For a round after that of `parent`'s children, the result is a forecast.
     pub(crate) fn new(shuffle: &[NodeIndex], parent: &Block, faults: usize) -> Self {
-        Self(shuffle.to_vec()).with_last(demoted(parent, faults))
+        Self(shuffle.iter().copied().collect()).with_last(demoted(parent, faults))
     }
 
     pub(crate) fn with_last(mut self, makers: NodeSet) -> Self {
-        self.0.sort_by_key(|maker| makers.contains(*maker));
+        if !makers.is_empty() {
+            self.0.sort_by_key(|maker| makers.contains(*maker));
+        }
         self
     }
 
@@ -49,7 +53,7 @@ impl Ranking {
     }
 
     pub(crate) fn into_makers(self) -> Vec<NodeIndex> {
-        self.0
+        self.0.to_vec()
     }
 }
 

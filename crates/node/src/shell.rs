@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use tess_protocol::api::Status;
 use tess_protocol::{NodeId, Time};
-use tess_replica::{Core, CpuTime, Effect, Input, POLL_DELAY_MAX};
+use tess_replica::{Core, CpuTime, Effect, Input};
 use tokio::sync::oneshot;
 
 use crate::api::{ApiLink, ForClients};
@@ -73,9 +73,9 @@ impl ScheduledCore {
 
     /// There is no queue in front of the core, so a sender that outruns it is held back by its own socket.
     pub(crate) fn feed(&mut self, input: Input) {
-        let (now, can_wait) = (clock::now(), self.core.can_wait(&input));
-        self.poll_at = self.poll_at.min(if can_wait { now + POLL_DELAY_MAX } else { now });
-        self.has_routine_input |= can_wait;
+        let (now, delay) = (clock::now(), self.core.poll_delay(&input));
+        self.poll_at = self.poll_at.min(now + delay);
+        self.has_routine_input |= !delay.is_zero();
         self.core.handle(now, input);
     }
 

@@ -87,6 +87,11 @@ impl StreamSender {
         self.to_review.extend(waiting.map(|(node, _)| *node));
     }
 
+    /// Whether some node would be sent something if the next endorsed state had news for it.
+    pub fn is_awaited(&self) -> bool {
+        !self.watches.is_empty() || self.requesters.values().any(|requester| requester.wants.credit > 0)
+    }
+
     /// Serves nothing until a state of the new epoch is endorsed, since other subnets no longer believe the old one's keys.
     /// To be called before they are told: they would drop the answer to their next request, and all after it would lie past a gap.
     pub fn change_epoch(&mut self, epoch: Epoch) {

@@ -137,8 +137,8 @@ impl<C> Liar<C> {
 }
 
 impl<C: Core> Core for Liar<C> {
-    fn can_wait(&self, input: &Input) -> bool {
-        self.tamper.is_none() && self.core.can_wait(input)
+    fn poll_delay(&self, input: &Input) -> std::time::Duration {
+        if self.tamper.is_none() { self.core.poll_delay(input) } else { std::time::Duration::ZERO }
     }
 
     fn is_yielding(&self) -> bool {

@@ -90,8 +90,8 @@ impl Ordered {
 }
 
 impl Core for Ordered {
-    fn can_wait(&self, input: &Input) -> bool {
-        self.liar.can_wait(input)
+    fn poll_delay(&self, input: &Input) -> std::time::Duration {
+        self.liar.poll_delay(input)
     }
 
     fn is_yielding(&self) -> bool {

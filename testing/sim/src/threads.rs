@@ -12,9 +12,7 @@ use fastrand::Rng;
 use tess_consensus::Message;
 use tess_protocol::api::Request;
 use tess_protocol::{NodeId, NodeSet, Time, decode};
-use tess_replica::{
-    ConnectionId, Core, CpuTime, Done, Effect, Input, Job, POLL_DELAY_MAX, PeerMessage, WorkerKind,
-};
+use tess_replica::{ConnectionId, Core, CpuTime, Done, Effect, Input, Job, PeerMessage, WorkerKind};
 
 use crate::adversary::Adversary;
 use crate::node::Process;
@@ -145,8 +143,9 @@ impl Sim {
             let readable_at = inbox.readable_at(&process.core);
             return self.wake_by(number, readable_at);
         }
-        let mut can_wait =
+        let can_wait =
             !std::mem::take(&mut inbox.is_alarm_due) && inbox.requests.is_empty() && inbox.done.is_empty();
+        let mut poll_delay = if can_wait { Duration::MAX } else { Duration::ZERO };
         // The client and the other nodes share this thread, and so its count of signatures.
         costs::of_signatures(&mut Counts::default());
 
@@ -170,7 +169,7 @@ impl Sim {
                         process.hearing.note_reading(now, me.index, from.index, heartbeat);
                     }
                 }
-                can_wait &= process.core.can_wait(&input);
+                poll_delay = poll_delay.min(process.core.poll_delay(&input));
                 process.core.handle(now, input);
             }
             let is_held_back = !inbox.forced.contains(from) && process.core.ready_for(*from) > now;
@@ -190,9 +189,9 @@ impl Sim {
         inbox.done.drain(..).for_each(|done| process.core.handle(now, Input::Done(done)));
         process.hearing.heard(now, heard, size - faults);
 
-        if can_wait && inbox.peers.is_empty() {
+        if !poll_delay.is_zero() && inbox.peers.is_empty() {
             process.unpaid += cost - costs::TURN;
-            return self.wake_by(number, now + POLL_DELAY_MAX);
+            return self.wake_by(number, now + poll_delay);
         }
 
         cost += std::mem::take(&mut process.unpaid);

@@ -18,6 +18,7 @@ use tess_protocol::{Height, NodeSet, Time};
 use tess_signer::Confirmable;
 
 use super::Consensus;
+use crate::round::Round;
 use crate::tree::{Place, parent_of};
 use crate::{Ballot, Chain, Message, Quorum, Step};
 
@@ -65,16 +66,34 @@ impl Consensus {
         if all_keep_up { self.committee.size } else { self.committee.quorum() }
     }
 
-    /// Rule `final.unanimous`. Whether to leave these votes of a quorum uncounted for now, since the rest would make their
-    /// block final at once. That is likely if all have voted for the block.
+    /// Rule `final.unanimous`. Whether all nodes are likely to cast this vote, and that would make its block final at once.
+    pub(super) fn expects_unanimity(&self, Ballot { step, height, block }: Ballot) -> bool {
+        let size = self.committee.size;
+        let have_all_voted =
+            |round: &Round| round.tally.voters(Ballot::notarize(height, block)).len() == size;
+        step == Step::Finalize
+            && self.rounds.get(&height).is_some_and(have_all_voted)
+            && self.votes_max() == size
+    }
+
+    /// Rule `final.unanimous`. The wait begins with the vote that makes a quorum, so that vote needs no poll.
+    pub(super) fn begin_wait_for_unanimity(&mut self, ballot: Ballot) {
+        if self.expects_unanimity(ballot)
+            && let Some(round) = self.rounds.get_mut(&ballot.height)
+            && round.tally.voters(ballot).len() >= self.committee.quorum()
+        {
+            round.quorum_since.get_or_insert(self.now);
+        }
+    }
+
+    /// Rule `final.unanimous`. Whether to leave these votes of a quorum uncounted for now, since the rest may still come.
     pub(super) fn awaits_unanimity(&mut self, ballot: Ballot, voters: usize) -> bool {
         let size = self.votes_max();
         let round =
             self.rounds.get_mut(&ballot.height).filter(|_| ballot.step == Step::Finalize && voters < size);
         let Some(round) = round else { return false };
         let since = *round.quorum_since.get_or_insert(self.now);
-        round.tally.voters(Ballot::notarize(ballot.height, ballot.block)).len() == size
-            && !self.has_come(since + self.pacemaker.wait_for_unanimity())
+        self.expects_unanimity(ballot) && !self.has_come(since + self.pacemaker.wait_for_unanimity())
     }
 
     /// Rule `final.confirm`. This quorum is about to close its round. If that is without this node's vote to confirm, returns the peers

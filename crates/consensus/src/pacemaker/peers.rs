@@ -49,6 +49,8 @@ pub(crate) struct PeerTable {
     of_quorum: Option<Duration>,
     of_slowest: Duration,
     lateness_of_quorum: Duration,
+    /// The summaries hold until then, unless this node's sync changes. Most polls follow no heartbeat.
+    summaries_expire: Time,
 }
 
 #[derive(Clone, Default)]
@@ -92,11 +94,13 @@ impl PeerTable {
             of_quorum: None,
             of_slowest: Duration::ZERO,
             lateness_of_quorum: Duration::ZERO,
+            summaries_expire: Time(0),
         }
     }
 
     /// Takes what a heartbeat says of its sender's disk, and the round trip that it showed, if any.
     pub(super) fn heard(&mut self, now: Time, from: NodeIndex, sync: Duration, echo: Option<Echo>) {
+        self.summaries_expire = Time(0);
         let node = &mut self.nodes[usize::from(from.0)];
         if !node.is_heard(now, self.absent_after) {
             let Node { smoothed, last_sample, new_sample, .. } = *node;
@@ -127,13 +131,23 @@ impl PeerTable {
 
     /// To be called at every poll.
     pub(super) fn update(&mut self, now: Time, own_sync: Duration) {
-        self.smooth_samples();
         let own = &mut self.nodes[usize::from(self.me.0)];
-        (own.heard_at, own.sync, own.to_quorum) = (Some(now), own_sync, self.round_trip.mean);
+        own.heard_at = Some(now);
+        if std::mem::replace(&mut own.sync, own_sync) != own_sync || now >= self.summaries_expire {
+            self.summarize(now, own_sync);
+        }
+    }
+
+    fn summarize(&mut self, now: Time, own_sync: Duration) {
+        self.smooth_samples();
+        self.nodes[usize::from(self.me.0)].to_quorum = self.round_trip.mean;
         let heard = self.nodes.iter().filter(|node| node.is_heard(now, self.absent_after));
+        self.summaries_expire =
+            heard.clone().filter_map(|node| node.heard_at).fold(now, Time::min) + self.absent_after;
         self.of_slowest = heard.clone().map(|node| node.lag(Duration::max)).max().unwrap_or_default();
         let quickest_first = |lag: fn(&Node) -> Duration| {
-            let mut lags: Vec<_> = heard.clone().map(lag).collect();
+            let mut lags = Vec::with_capacity(self.nodes.len());
+            lags.extend(heard.clone().map(lag));
             lags.sort_unstable();
             lags
         };

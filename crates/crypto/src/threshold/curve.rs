@@ -203,13 +203,37 @@ impl Lines {
     }
 }
 
+/// The size of the curve's parameter, whose bits after the first are the steps of a Miller loop.
+const LOOP_PARAMETER: u64 = 0xd201_0000_0001_0000;
+
 /// Whether the product of these pairings is one. No point may be at infinity.
+///
+/// This is `blst_miller_loop_lines` for both pairs at once, so that they share the squarings. The parameter's sign only inverts the product.
 pub(super) fn pairings_cancel(pairs: [(Point, &Lines); 2]) -> bool {
+    let mut pairs = pairs.map(|(point, lines)| {
+        let mut factors = [point.0.x, point.0.y];
+        for (factor, is_negated) in factors.iter_mut().zip([true, false]) {
+            let factor = &raw mut *factor;
+            unsafe { blst_fp_add(factor, factor, factor) };
+            unsafe { blst_fp_cneg(factor, factor, is_negated) };
+        }
+        (factors, lines.0.iter())
+    });
     let mut product = blst_fp12::default();
-    for (point, lines) in pairs {
-        let mut factor = blst_fp12::default();
-        unsafe { blst_miller_loop_lines(&mut factor, lines.0.as_ptr(), &point.0) };
-        product *= factor;
+    for bit in (0..LOOP_PARAMETER.ilog2()).rev() {
+        unsafe { blst_fp12_sqr(&raw mut product, &raw const product) };
+        // A line for the doubling, and one for the addition if the bit is set.
+        for _ in 0..=LOOP_PARAMETER >> bit & 1 {
+            for (factors, lines) in &mut pairs {
+                let mut line = *lines.next().expect("a loop has as many lines as blst computes");
+                for (coefficient, factor) in line.fp2[1..].iter_mut().zip(factors) {
+                    for part in &mut coefficient.fp {
+                        unsafe { blst_fp_mul(&raw mut *part, &raw const *part, factor) };
+                    }
+                }
+                unsafe { blst_fp12_mul_by_xy00z0(&raw mut product, &raw const product, &line) };
+            }
+        }
     }
     unsafe { blst_fp12_is_one(&product.final_exp()) }
 }

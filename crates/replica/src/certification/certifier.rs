@@ -118,7 +118,8 @@ pub(crate) struct Certifier {
     /// Whether the newest certificate came whole from a peer, so that no shares need have shown how far the subnet is.
     is_newest_fetched: bool,
     divergence: Divergence,
-    /// When the wait for the last shares of some header ends.
+    /// How long the last shares are waited for, as of the last poll, and when that ends for some header.
+    last_shares_wait: Duration,
     waits_until: Time,
 }
 
@@ -161,6 +162,11 @@ impl Tally {
         let unsigned = self.computed.iter().filter(|(node, _)| !self.signed.contains_key(node));
         self.signed.iter().chain(unsigned).filter(|(node, header)| **node != me && test(header)).count()
     }
+}
+
+/// Whether every node has signed the height before this one, by the heights that they have `reached`.
+fn may_all_sign(reached: &[Height], height: Height) -> bool {
+    reached.iter().all(|reached| height.above(*reached) <= 1)
 }
 
 /// What this replica has done about headers that differ from its own, since its last certificate.
@@ -229,6 +235,7 @@ impl Certifier {
             asked: Question::default(),
             is_newest_fetched: false,
             divergence: Divergence::default(),
+            last_shares_wait: LAST_SHARES_WAIT,
             waits_until: Time::NEVER,
         })
     }
@@ -432,7 +439,7 @@ impl Certifier {
     /// Rule `headers.logged`. Counts and sends the next share that is on disk, now that those up to `synced` are.
     pub(crate) fn take_synced(&mut self, now: Time, synced: Height, out: &mut Outbox) -> Option<HeaderShare> {
         let share = self.unsynced.pop_front_if(|share| share.header.height <= synced)?;
-        self.receive_share(self.me, share);
+        self.receive_share(now, self.me, share);
         out.broadcast(PeerMessage::HeaderShare(share));
         (self.own_share, self.sent) = (Some(share), (now, 1));
         Some(share)
@@ -468,16 +475,39 @@ impl Certifier {
             && self.own_share.iter().chain(&self.unsynced).all(|share| share.header != *header)
     }
 
-    /// Whether a share comes too early or too late to complete anything.
-    pub(crate) fn is_routine(&self, share: &HeaderShare) -> bool {
-        let signers = 1 + self.tallies.get(&share.header.height).map_or(0, |tally| tally.signed.len());
-        signers < if self.waits_until == Time::NEVER { self.quorum } else { self.reached.len() }
+    /// For how long the poll for a share may be put off: for ever if it comes too early or too late to complete anything.
+    /// A quorum's shares complete the endorsement, which others may be waiting for.
+    pub(crate) fn poll_delay(
+        &self,
+        share: &HeaderShare,
+        is_endorsement_awaited: impl Fn() -> bool,
+    ) -> Duration {
+        let height = share.header.height;
+        let signers = 1 + self.tallies.get(&height).map_or(0, |tally| tally.signed.len());
+        let is_waiting = self.waits_until != Time::NEVER && signers < self.reached.len();
+        if self.begins_wait(height, signers) {
+            if is_endorsement_awaited() { Duration::ZERO } else { self.last_shares_wait }
+        } else if signers < self.quorum || is_waiting || signers > self.quorum && height > self.executed {
+            Duration::MAX
+        } else {
+            Duration::ZERO
+        }
     }
 
-    /// How many shares are missing, while the last are waited for.
+    /// Rule `headers.sign`. Whether the last shares are waited for from when there are so many `signers`.
+    fn begins_wait(&self, height: Height, signers: usize) -> bool {
+        signers == self.quorum
+            && signers < self.reached.len()
+            && self.uncertified.contains_key(&height)
+            && may_all_sign(&self.reached, height)
+    }
+
+    /// How many further shares would complete the endorsement or the certificate of this replica's newest header.
     pub(crate) fn shares_missing(&self) -> Option<usize> {
-        let tally = self.tallies.get(&self.executed).filter(|_| self.waits_until != Time::NEVER)?;
-        Some(self.reached.len() - tally.signed.len())
+        let tally =
+            self.tallies.get(&self.executed).filter(|_| self.uncertified.contains_key(&self.executed))?;
+        let awaited = if self.waits_until == Time::NEVER { self.quorum } else { self.reached.len() };
+        awaited.checked_sub(tally.signed.len()).filter(|missing| *missing > 0)
     }
 
     /// The height of the last share that `peer` has sent.
@@ -485,17 +515,24 @@ impl Certifier {
         self.reached.get(usize::from(peer.0)).copied().unwrap_or_default()
     }
 
-    pub(crate) fn receive_share(&mut self, from: NodeIndex, signed: HeaderShare) {
-        let height = signed.header.height;
+    pub(crate) fn receive_share(&mut self, now: Time, from: NodeIndex, signed: HeaderShare) {
+        let (height, faults) = (signed.header.height, self.faults());
         self.reached[usize::from(from.0)] = height;
-        self.reached_by_quorum = *self.reached.clone().select_nth_unstable(self.faults()).1;
-        let mut of_peers = self.reached.clone();
-        of_peers.swap_remove(self.me.0.into());
-        of_peers.sort_unstable();
-        self.reached_by_peers = of_peers.get(self.faults()).copied().unwrap_or_default();
+        let mut lowest_first = self.reached.clone();
+        lowest_first.sort_unstable();
+        self.reached_by_quorum = lowest_first[faults];
+        let is_own_among_lowest = self.reached[usize::from(self.me.0)] <= self.reached_by_quorum;
+        self.reached_by_peers =
+            lowest_first.get(faults + usize::from(is_own_among_lowest)).copied().unwrap_or_default();
         let network = self.network;
-        if let Some(tally) = self.tally(height) {
-            tally.add(network, from, signed);
+        let Some(tally) = self.tally(height) else { return };
+        tally.add(network, from, signed);
+        let signers = tally.signed.len();
+        if self.begins_wait(height, signers)
+            && let Some(tally) = self.tallies.get_mut(&height).filter(|it| it.has_quorum_since.is_none())
+        {
+            tally.has_quorum_since = Some(now);
+            self.waits_until = self.waits_until.min(now + self.last_shares_wait);
         }
     }
 
@@ -525,6 +562,7 @@ impl Certifier {
         out: &mut Outbox,
     ) -> Vec<CertifierEvent> {
         (self.round_trip, self.waits_until) = (round_trip, Time::NEVER);
+        self.last_shares_wait = LAST_SHARES_WAIT + slack / 3;
         self.signed.ask_if_due(now, out);
         self.resend_if_due(now, out);
         self.ask_if_far_ahead(now, out);
@@ -534,9 +572,9 @@ impl Certifier {
             if tally.signed.len() < self.quorum && tally.offered.is_empty() {
                 continue;
             }
-            let until = *tally.has_quorum_since.get_or_insert(now) + LAST_SHARES_WAIT + slack / 3;
-            let all_may_sign = self.reached.iter().all(|reached| height.above(*reached) <= 1);
-            if all_may_sign && tally.signed.len() < self.reached.len() && now < until {
+            let until = *tally.has_quorum_since.get_or_insert(now) + self.last_shares_wait;
+            if may_all_sign(&self.reached, *height) && tally.signed.len() < self.reached.len() && now < until
+            {
                 self.waits_until = self.waits_until.min(until);
             } else {
                 ripe.push(*header);

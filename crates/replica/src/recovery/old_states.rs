@@ -6,8 +6,9 @@
 //! so a restarted node has a pin too. On a small disk pins go sooner (`disk.space`).
 //!
 //! **`pins.converge`.** Liars can choose which heights a node gets certificates for. So a node also keeps the
-//! states that it passed over just before a pin, and asks for offers at each certificate meanwhile. If a peer
-//! offers one of those, of the same 5 s, that becomes its pin.
+//! states that it passed over just before a pin, and asks for offers meanwhile: with that pin's certificate, and
+//! then with later ones after waits that double up to a second. If a peer offers one of those states, of the
+//! same 5 s, that becomes its pin.
 //!
 //! **`snapshot.leases`.** A source keeps and offers the one state that a peer is fetching, until 10 s after
 //! that peer's last word. The peer may lie, so the cost is bounded: the oldest leases end while old states
@@ -33,6 +34,8 @@ const PIN_SPAN_HEIGHTS: u64 = 256;
 pub(crate) const PINS_MAX: usize = 3;
 /// The pins, the newest certified state, a lease and a salvaged checkpoint.
 pub(crate) const OFFERS_MAX: usize = PINS_MAX + 3;
+/// Rule `pins.converge`. A busy subnet passes heights over without any liar, and each question costs a third of a round's messages.
+const ASK_INTERVAL_MAX: Duration = Duration::from_secs(1);
 /// Rule `snapshot.leases`. A lease lapses unless it is renewed within this time.
 const LEASE: Duration = Duration::from_secs(10);
 /// Rule `snapshot.leases`. How many states are kept for backups at once.
@@ -49,6 +52,9 @@ pub(crate) struct OldStates {
     pins: VecDeque<Pin>,
     /// Until then a peer may be fetching any pin. Otherwise only the newest is worth its memory.
     pins_wanted_until: Time,
+    /// Rule `pins.converge`. When the last pin that passed states over was taken, and when the peers may next be asked for theirs.
+    passed_over_at: Time,
+    ask_at: Time,
     /// The pin dropped last. A peer that has only just fetched it still needs the blocks after it.
     unpinned: Height,
     /// The bytes of all batches that have been executed since the start, and the same as of that pin.
@@ -80,6 +86,8 @@ impl OldStates {
             newest: None,
             pins: VecDeque::new(),
             pins_wanted_until: now + PIN_SPAN,
+            passed_over_at: now,
+            ask_at: now,
             unpinned: Height::GENESIS,
             logged_bytes: 0,
             unpinned_logged_bytes: 0,
@@ -136,12 +144,16 @@ impl OldStates {
             }
             let lowest = previous.next().max(header.height.minus(UNCERTIFIED_MAX as u64));
             let below = (lowest.0..header.height.0).rev().filter(|_| !is_gone && !must_pin);
+            let passed_over = Vec::from_iter(below.map_while(|height| self.versions.get(height).ok()));
+            if !passed_over.is_empty() {
+                (self.passed_over_at, self.ask_at) = (now, now);
+            }
             // Rule `flow.versions`. The subnet may certify nothing more without a peer that needs some state from here.
             self.pins.push_back(Pin {
                 header: self.newest.as_ref().map_or(header, |newest| newest.certificate.header),
                 logged_bytes: self.logged_bytes,
                 state: self.newest.clone(),
-                passed_over: below.map_while(|height| self.versions.get(height).ok()).collect(),
+                passed_over,
             });
         }
         if self.pins.len() > PINS_MAX {
@@ -182,9 +194,13 @@ impl OldStates {
         }
     }
 
-    /// Rule `pins.converge`. Whether to ask peers for their pins.
-    pub(crate) fn may_have_other_pins(&self) -> bool {
-        self.pins.iter().any(|pin| !pin.passed_over.is_empty())
+    /// Rule `pins.converge`. Whether to ask peers for their pins now.
+    pub(crate) fn take_question(&mut self, now: Time) -> bool {
+        let is_due = now >= self.ask_at && self.pins.iter().any(|pin| !pin.passed_over.is_empty());
+        if is_due {
+            self.ask_at = now + now.since(self.passed_over_at).min(ASK_INTERVAL_MAX);
+        }
+        is_due
     }
 
     /// Rule `pins.converge`. Moves each pin down to a peer's, if that is of the same span and this replica has passed it over.

@@ -216,7 +216,7 @@ impl Retention {
     fn take_certificate(&mut self, now: Time, certificate: Certificate, must_pin: bool, out: &mut Outbox) {
         let previous = std::mem::replace(&mut self.certified, certificate.header.height);
         self.old_states.certified(now, certificate, previous, must_pin);
-        if self.old_states.may_have_other_pins() {
+        if self.old_states.take_question(now) {
             out.broadcast(PeerMessage::FetchSnapshots);
         }
         out.state(StateTask::Certified(certificate));

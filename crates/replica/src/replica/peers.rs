@@ -1,5 +1,7 @@
 //! What the other replicas of this subnet send.
 
+use std::time::Duration;
+
 use tess_failpoints::probe;
 use tess_protocol::api::Phase;
 use tess_protocol::{Batch, BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
@@ -14,29 +16,33 @@ use crate::recovery::founding::Joining;
 impl Replica {
     /// Most of a busy round's messages only add to a count that is still short, or to what the next maker will look at.
     /// A round in which batches are missing is late already, so nothing waits in it.
-    pub(super) fn is_routine(&self, from: NodeId, message: &PeerMessage) -> bool {
-        self.consensus.is_busy()
-            && !self.batches.pool.is_fetching()
-            && match message {
-                // A carrier's first slice sets the time for sealing.
-                PeerMessage::Stream(StreamMessage::Slice(_)) => {
-                    !self.stream_receiver.carries(from.subnet) || self.stream_receiver.may_have_carried()
-                }
-                PeerMessage::Stream(message) => matches!(
-                    message,
-                    StreamMessage::PreviewRequest(_)
-                        | StreamMessage::PreviewRequestOf(..)
-                        | StreamMessage::Signature(..)
-                        | StreamMessage::Preview(_)
-                ),
-                _ if from.subnet != self.me.subnet => false,
-                PeerMessage::Consensus(_, message) => self.consensus.is_routine(message),
-                PeerMessage::Batch(batch) => batch.is_for_any_block() && !self.consensus.awaits_batch(),
-                PeerMessage::Acknowledge(_) | PeerMessage::Coordinates(..) | PeerMessage::Pong(_) => true,
-                PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
-                PeerMessage::HeaderShare(share) => self.certifier.is_routine(share),
-                _ => false,
+    pub(super) fn poll_delay_for(&self, from: NodeId, message: &PeerMessage) -> Duration {
+        if !self.consensus.is_busy() || self.batches.pool.is_fetching() {
+            return Duration::ZERO;
+        }
+        let is_routine = match message {
+            // A carrier's first slice sets the time for sealing.
+            PeerMessage::Stream(StreamMessage::Slice(_)) => {
+                !self.stream_receiver.carries(from.subnet) || self.stream_receiver.may_have_carried()
             }
+            PeerMessage::Stream(message) => matches!(
+                message,
+                StreamMessage::PreviewRequest(_)
+                    | StreamMessage::PreviewRequestOf(..)
+                    | StreamMessage::Signature(..)
+                    | StreamMessage::Preview(_)
+            ),
+            _ if from.subnet != self.me.subnet => false,
+            PeerMessage::Consensus(_, message) => return self.consensus.poll_delay(message),
+            PeerMessage::HeaderShare(share) => {
+                return self.certifier.poll_delay(share, || self.stream_sender.is_awaited());
+            }
+            PeerMessage::Batch(batch) => batch.is_for_any_block() && !self.consensus.awaits_batch(),
+            PeerMessage::Acknowledge(_) | PeerMessage::Coordinates(..) | PeerMessage::Pong(_) => true,
+            PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
+            _ => false,
+        };
+        if is_routine { Duration::MAX } else { Duration::ZERO }
     }
 
     /// Rule `flow.certificates`. A replica that has stopped executing goes on as far as any genuine certificate ahead of it.
@@ -92,7 +98,7 @@ impl Replica {
             PeerMessage::HeaderShare(share) => {
                 self.batches.pool.executed_by(from, share.valid_from..=share.header.height);
                 self.endorser.receive(from, share.header, share.signature);
-                self.certifier.receive_share(from, share);
+                self.certifier.receive_share(now, from, share);
             }
             PeerMessage::ComputedHeader(header) => self.certifier.receive_computed_header(from, header),
             PeerMessage::DoubtedHeaders(doubted) => out.tell(from, self.certifier.signed.answer(doubted)),
