@@ -1,6 +1,6 @@
 # One loop for the links: ticks against io_uring
 
-**Current.**
+**Current,** but a tick is now [longer while a step is far from complete](fewer-wake-ups.md).
 
 **The problem.** A round cost a node 5.4 ms of CPU, where the floor is 1.4. Over half went to messages: 44 µs each, against 8 for a write and a
 read that wake nobody. A profile had no hot spot. The thread woke about 45 times a round, and each time ran the kernel, Tokio, TLS and the

@@ -96,6 +96,7 @@ impl Sim {
                 share,
                 signature,
                 valid_from: header.height,
+                is_unhurried: false,
             }),
         );
     }

@@ -121,6 +121,16 @@ pub(crate) struct Certifier {
     /// How long the last shares are waited for, as of the last poll, and when that ends for some header.
     last_shares_wait: Duration,
     waits_until: Time,
+    /// Rule `hints.unhurried`. The nodes whose last shares said that they are.
+    unhurried: NodeSet,
+}
+
+/// Rule `hints.unhurried`. When this replica needs its peers' shares, and when its own must leave.
+#[derive(Clone, Copy)]
+pub(crate) struct ShareTiming {
+    pub(crate) is_unhurried: bool,
+    /// Until when a share may wait for this replica's next vote, if that is near.
+    pub(crate) vote_due: Option<Time>,
 }
 
 /// The last request for a certificate. Each peer's first useful answer is worth a pairing, and no other.
@@ -237,6 +247,7 @@ impl Certifier {
             divergence: Divergence::default(),
             last_shares_wait: LAST_SHARES_WAIT,
             waits_until: Time::NEVER,
+            unhurried: NodeSet::EMPTY,
         })
     }
 
@@ -431,16 +442,27 @@ impl Certifier {
         let Some((share, signature)) = sign(shares) else { return false };
         let valid_from =
             if self.valid.contains(&header.height) { self.valid.start } else { header.height.next() };
-        self.unsynced.push_back(HeaderShare { epoch: self.epoch, header, share, signature, valid_from });
+        let (epoch, is_unhurried) = (self.epoch, false);
+        self.unsynced.push_back(HeaderShare { epoch, header, share, signature, valid_from, is_unhurried });
         self.signed.log(header, out);
         true
     }
 
     /// Rule `headers.logged`. Counts and sends the next share that is on disk, now that those up to `synced` are.
-    pub(crate) fn take_synced(&mut self, now: Time, synced: Height, out: &mut Outbox) -> Option<HeaderShare> {
+    pub(crate) fn take_synced(
+        &mut self,
+        now: Time,
+        synced: Height,
+        timing: ShareTiming,
+        out: &mut Outbox,
+    ) -> Option<HeaderShare> {
         let share = self.unsynced.pop_front_if(|share| share.header.height <= synced)?;
+        let share = HeaderShare { is_unhurried: timing.is_unhurried, ..share };
         self.receive_share(now, self.me, share);
-        out.broadcast(PeerMessage::HeaderShare(share));
+        match timing.vote_due {
+            Some(until) => out.broadcast_by(until, self.unhurried, PeerMessage::HeaderShare(share)),
+            None => out.broadcast(PeerMessage::HeaderShare(share)),
+        }
         (self.own_share, self.sent) = (Some(share), (now, 1));
         Some(share)
     }
@@ -518,6 +540,8 @@ impl Certifier {
     pub(crate) fn receive_share(&mut self, now: Time, from: NodeIndex, signed: HeaderShare) {
         let (height, faults) = (signed.header.height, self.faults());
         self.reached[usize::from(from.0)] = height;
+        self.unhurried =
+            self.unhurried.without(from).union(signed.is_unhurried.then_some(from).into_iter().collect());
         let mut lowest_first = self.reached.clone();
         lowest_first.sort_unstable();
         self.reached_by_quorum = lowest_first[faults];
@@ -554,15 +578,17 @@ impl Certifier {
     }
 
     /// Rule `headers.sign`. The shares of all nodes need no pairing, so the last are waited for, the longer the more `slack` there is.
+    /// An unhurried replica adds the time by which they may be delayed.
     pub(crate) fn poll(
         &mut self,
         now: Time,
         round_trip: RoundTrip,
-        slack: Duration,
+        (slack, share_delay): (Duration, Duration),
         out: &mut Outbox,
     ) -> Vec<CertifierEvent> {
         (self.round_trip, self.waits_until) = (round_trip, Time::NEVER);
-        self.last_shares_wait = LAST_SHARES_WAIT + slack / 3;
+        let delay = if self.unhurried.contains(self.me) { share_delay } else { Duration::ZERO };
+        self.last_shares_wait = LAST_SHARES_WAIT + slack / 3 + delay;
         self.signed.ask_if_due(now, out);
         self.resend_if_due(now, out);
         self.ask_if_far_ahead(now, out);

@@ -292,7 +292,7 @@ impl Forger {
                 thin(rng, ids);
                 ids.extend(self.any_batch(rng));
             }
-            PeerMessage::HeaderShare(HeaderShare { epoch, header, share, signature, valid_from }) => {
+            PeerMessage::HeaderShare(HeaderShare { epoch, header, share, signature, valid_from, .. }) => {
                 *valid_from = Height::GENESIS;
                 match rng.u8(0..3) {
                     0 => header.root = Hash::default(),

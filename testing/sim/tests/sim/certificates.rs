@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tess_protocol::{CellId, Certificate, Height, decode};
-use tess_replica::{HeaderShare, PeerMessage};
+use tess_protocol::{CellId, Certificate, Height, NodeIndex, decode};
+use tess_replica::{HeaderShare, PeerMessage, Timing};
 use tess_sim::{Sending, Setup, Sim};
 
-use crate::stories::{SECOND, add, metric};
+use crate::stories::{SECOND, add, assert_reached, metric};
 
 const FIRST_LIAR: usize = 9;
 const CALLS: u32 = 100;
@@ -114,4 +114,29 @@ fn forgers_that_have_been_repaired_make_up_the_quorum_at_once() {
 
     let is_certified = |sim: &Sim| sim.status(0).unwrap().certificate.unwrap().header.height > before.next();
     assert!(sim.run_until(5 * SECOND, is_certified), "{}", sim.describe());
+}
+
+/// Rule `pins.converge`.
+#[test]
+fn a_node_that_passes_heights_over_finds_its_peers_pins_with_few_questions() {
+    let timing = Timing { idle_pace: Timing::default().busy_pace, ..Timing::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, timing, real_signatures: false, ..Setup::default() });
+    sim.run_for(2 * SECOND);
+    let questions = Rc::new(Cell::new(0));
+    let counted = questions.clone();
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::HeaderShare(HeaderShare { header, .. })
+        | PeerMessage::Certificate(Certificate { header, .. })
+            if header.height.0 % 3 != 0 =>
+        {
+            sending.to = sending.to.without(NodeIndex(0))
+        }
+        PeerMessage::FetchSnapshots => counted.set(counted.get() + 1),
+        _ => {}
+    });
+
+    sim.run_for(30 * SECOND);
+
+    assert_reached(&["catch-up: a pin moves down to a peer's"]);
+    assert!(questions.get() < 60, "{} questions", questions.get());
 }

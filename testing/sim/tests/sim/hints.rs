@@ -1,11 +1,15 @@
-//! Rules `hints.turn` and `hints.shares` beside faults. `counts.rs` has the trips that they save.
+//! Rules `hints.turn` and `hints.shares` beside faults, and `hints.unhurried`. `counts.rs` has the trips that they save.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use probe::Op;
 use tess_client::Receipt;
 use tess_liar::Lie;
-use tess_protocol::{CellId, Time, Verdict, decode};
+use tess_protocol::{CellId, NodeIndex, NodeSet, Time, Verdict, decode, encode};
+use tess_replica::PeerMessage;
 use tess_sim::{LinkModel, Setup, Sim, Ticket};
 
 use crate::stories::SECOND;
@@ -119,4 +123,43 @@ fn makers_stop_inviting_calls_that_their_links_are_too_thin_for() {
     let (wide, thin) = (invitations(1_000), invitations(15));
 
     assert!(wide >= 35 && thin == 0, "{wide} and {thin}");
+}
+
+/// Rule `hints.unhurried`.
+#[test]
+fn shares_leave_with_votes_except_to_a_node_that_has_other_callers() {
+    let mut sale = Sale::new(13, LinkModel { work_us: 3_000..=6_000, ..LinkModel::default() });
+    sale.run_for(SECOND);
+    let (shares, votes) = (Rc::new(RefCell::new(Vec::new())), Rc::new(RefCell::new(BTreeSet::new())));
+    let (seen_shares, seen_votes) = (shares.clone(), votes.clone());
+    let call_node_0 = |sale: &mut Sale| {
+        let client = sale.sim.new_client();
+        let call = sale.sim.sign(&client, sale.cell, "add", &encode(&0u64));
+        sale.sim.send_as_stranger(0, vec![call]);
+        sale.run_for(SECOND);
+    };
+    call_node_0(&mut sale);
+    sale.sim.meddle(move |it| match &it.message {
+        PeerMessage::HeaderShare(share) if it.from != 0 => {
+            seen_shares.borrow_mut().push((it.from, share.header.height, it.at, it.to))
+        }
+        PeerMessage::Consensus(..) => _ = seen_votes.borrow_mut().insert((it.from, it.at)),
+        _ => {}
+    });
+
+    (0..2).for_each(|_| call_node_0(&mut sale));
+
+    let (shares, votes) = (shares.take(), votes.take());
+    let to_others = Vec::from_iter(shares.iter().filter(|(.., to)| to.len() > 1));
+    let with_votes = to_others.iter().filter(|(from, _, at, _)| votes.contains(&(*from, *at))).count();
+    assert!(to_others.len() > 400 && with_votes > to_others.len() / 2, "{with_votes} of {}", to_others.len());
+    let first_height = shares[0].1;
+    for (from, height, at, _) in to_others.iter().filter(|it| it.1 > first_height) {
+        let to_node_0 =
+            shares.iter().find(|it| (it.0, it.1) == (*from, *height) && it.3.contains(NodeIndex(0)));
+        let (_, _, sent_at, to) = to_node_0.unwrap();
+        assert!(sent_at <= at && at.since(*sent_at) <= Duration::from_millis(20), "{to:?}");
+    }
+    let early = shares.iter().filter(|(.., to)| *to == NodeSet::only(NodeIndex(0))).count();
+    assert!(early >= with_votes * 9 / 10, "{early} of {with_votes}");
 }
