@@ -72,6 +72,7 @@ struct Entry {
     namespace: usize,
     message: usize,
     end: usize,
+    #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
     is_known: bool,
     given: Coordinates,
 }

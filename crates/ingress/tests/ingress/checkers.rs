@@ -46,6 +46,16 @@ fn each_batch_of_a_large_block_has_f_checkers_and_nearly_all_nodes_share_the_wor
 }
 
 #[test]
+fn a_block_of_under_400_calls_has_one_team() {
+    let (mut pools, _) = after_a_vote(30);
+
+    let checkers = checks(&mut pools, START).iter().filter(|checked| !checked.is_empty()).count();
+
+    // The fifth stands in for each of the four on its own batch.
+    assert_eq!(checkers, 5);
+}
+
+#[test]
 fn one_reserve_stands_in_for_a_checker_that_is_later_than_its_team() {
     let (mut pools, batches) = after_a_vote(50);
     let mut team = Vec::new();
