@@ -1,10 +1,10 @@
-# Bug 4541: long queries fetched 600 rows for each that they used, and timed out together
+# Bug 4541: long queries fetched hundreds of rows for each that they used, and timed out together
 
 **Found by** a run of [bug 4014](bug-4014-a-lost-height-failed-a-query.md)'s script, which asks a bridge five queries a second that each follow 150 rows of 500,000. Twice it ended without a verdict.
 
 **How it showed.** The script waits 100 s for an answer, and a query may take 120 s. With a longer wait every query was answered, a third of them with 503.
 
-**Cause.** A run that lacks a row is given 64 more, and eight for each that it has used, in case it is walking the map. A query that hops about was so given about 100,000 rows for its 150. The bridge takes rows in on its one thread, which fell behind on a busy machine, and then all queries slowed each other.
+**Cause.** A run that lacks a row is given 64 more, and eight for each that it has used, in case it is walking the map. A query that hops about was so given 100,000 rows or more for its 150, by calculation. Two hops into one fetched range count all rows between them as used, so in the test, which has no pages, it was 1.2 million. The bridge takes rows in on its one thread, which fell behind on a busy machine, and then all queries slowed each other.
 
 Our first guess was the replicas' limit of 16 renewed heights. A profile showed the thread copying and sorting rows.
 
