@@ -1,6 +1,6 @@
 # Waiting for memory
 
-**Partly replaced:** the pool of spare buckets is now [slabs](memory-by-size.md).
+**Partly replaced:** the pool of spare buckets is now [slabs](memory-by-size.md), and each thread now has [a cache of freed blocks](allocator-cache.md).
 
 ## The problem
 

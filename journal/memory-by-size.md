@@ -1,6 +1,6 @@
 # Memory by size: why a node grew with its age (bugs 3300 and 1926)
 
-**Current.**
+**Partly replaced:** within the budget, [laps are rarer](trie-writes.md#laps).
 
 ## The problem
 

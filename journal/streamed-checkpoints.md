@@ -29,15 +29,17 @@ The walk now pauses after a *stretch* of 64 KiB. The twigs above that are made a
 
 One sale each, on a crowded machine. The counts are steadier than the times.
 
-| For a node, in 21 s | Version 18 | Stretches of 128 KiB that grow by doubling | Of 64 KiB, allocated at once |
-|---|---|---|---|
-| calls a second | 10,100 | 9,600 | 9,000 |
-| fresh MiB of the checkpoint's threads, without the page cache | 100 | 43 | **10** |
-| of the state's thread, which had used some of the former again | 62 | 81 | 54 |
-| of all threads, with the page cache | 325 | 291 | **200** |
+| For a node, in 21 s | Version 18 | Stretches of 128 KiB that grow by doubling | Of 64 KiB, allocated at once | With more ranges and larger writes, as it is now |
+|---|---|---|---|---|
+| calls a second | 10,100 | 9,600 | 9,000 | 10,700 |
+| fresh MiB of the checkpoint's threads, without the page cache | 100 | 43 | 10 | **19** |
+| of the state's thread, which had used some of the former again | 62 | 81 | 54 | 54 |
+| of all threads, with the page cache | 325 | 291 | 200 | **205** |
+| the checkpoint's own thread, µs a call | 1.4 | 0.9 | 0.8 | 0.5 |
 
-The last column also has [fewer laps](trie-writes.md#laps). At 1.6 ms a MiB, 90 MiB are 1.4 µs a call.
-The middle column was a surprise. Each size that a growing list passes through takes a page of 512 KiB on each thread, and a huge page is zeroed whole.
+The last two columns also have [fewer laps](trie-writes.md#laps), and the last has other work on the verifiers and the allocator. The last row leaves out the encoding threads, which end with their part.
+At 1.6 ms a MiB, 80 MiB are 1.2 µs a call. What is left is mostly the state's growth, the verifiers' scratch, and 50 MiB of page cache for the log and the checkpoints.
+The second column was a surprise. Each size that a growing list passes through takes a page of 512 KiB on each thread, and a huge page is zeroed whole.
 
 The packing of buckets is now one loop, with its length in a register, and a table to count bits. That saved a fifth of packing, or 0.1 µs a call.
 
@@ -55,5 +57,5 @@ Four threads gained little in either build. One subnet at 150,000 calls a second
 
 ## What did not pay
 
-The walk waits for each node in turn, which is a third of the encoding. A scout that went ahead through the 16 leftmost subtrees made it **20% slower** with a lead of 1,000 nodes, and 5 to 8% slower with 2,500.
-With a lead of 600 and stretches of 96 items it saved 0.08 µs a call. We guess that the addresses' translations do not last that long. It was dropped.
+The walk waits for each node in turn, which is a third of the encoding. A scout that went ahead through the 16 or 32 leftmost subtrees made it **5 to 20% slower** with a lead of 1,000 to 2,500 nodes.
+With a lead of 600 and stretches of 96 items it saved under 0.1 µs a call. We guess that the addresses' translations do not last longer than that. It was dropped.

@@ -15,7 +15,7 @@ A call has 9 gets, 4.2 puts and 7.8 prefetched keys. It copies 11 branches and 2
 | without prefetching | 9.3 | | |
 | just after the same block has run | 3.7 | | |
 
-**The floor** of this design is about 4 µs. That is 125 missed lines at 16 ns, which is what independent loads took here, and 37 compressions at 18 ns, and 13 descents whose levels take 25 cycles each. A dependent miss took 180 ns.
+**The floor** of this design is about 3.5 µs. By our count that is 125 missed lines at 16 ns, which is what independent loads took here, 37 compressions at 18 ns, and 13 descents of six levels that take 25 cycles each. A dependent miss took 180 ns.
 
 ## What paid
 
