@@ -17,7 +17,7 @@ A call with a new pass has three points to decompress, each by 254 squarings and
 | Check only a sample of the passes | A liar could then let some callers in without one. Not built |
 | Halve the keys' scalars by lattice reduction | 48 additions in place of 64, less the reduction itself. Not built |
 | Products by floating-point FMA | On paper a quarter fewer instructions, if rounding is controlled. Not built |
-| **Four independent points in the four lanes, at every step** | Chosen. We found no library that does it, so it is 500 lines of our own, with one `unsafe` call |
+| **Four independent points in the four lanes, at every step** | Chosen. We found no library that does it, so it was 500 lines of our own, with one `unsafe` call. It now has about 1,000, and three |
 
 The lanes take four *digits* of one scalar, and not four points. So their buckets never collide, and adding the buckets up is vectorised too.
 
