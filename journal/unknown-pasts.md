@@ -50,6 +50,16 @@ Keeping every call until it is checked costs CPU. These are µs for each call to
 
 `keep_calls = false` spares all of that, and was not measured.
 
+## What it does not see
+
+- Data folders that go back by copy, together with the bridge's folder (bug 814).
+- A restored subnet that is down when a folder first serves an outbox which its settings give by id. Bug 847's tests require that such an outbox is served.
+- Which cell a call was for that version 18 left open, since that version did not store it.
+
+The last two have no test.
+
 ## With the real programs
 
 Version 16's bridge posted an entry of a cell of version 17 under one key, and 17 and 18 under another. After two upgrades, this release held the entry with version 16's folder and with a new one. With the folders of 17 and 18 it posted it under their key.
+
+A bridge that ran through a restore took new keys at once, and again after a restart 45 s later. No test waits that long.
