@@ -33,22 +33,23 @@ pub struct Drill {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choices {
     /// For `overload`: takes this as R, in calls a second, and does not search for it. For `rush`: the same for the best rate, in events.
+    /// For `slow-machine`: the load.
     #[arg(long)]
     pub rate: Option<f64>,
     /// For `cold-state`, `soak`'s scenario `age-cold` and `thin-links`' `cold`: runs a subnet of this size, for a disk that cannot serve 13 nodes.
-    /// `gateway-costs` takes it too.
+    /// `gateway-costs` and `slow-machine` take it too.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     pub nodes: Option<u8>,
-    /// For the same three: gives each node this part of 25 GB, and of 2 GiB of cache [default: 16]
+    /// For the same three, and `slow-machine`: gives each node this part of 25 GB, and of 2 GiB of cache [default: 16]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=2_048))]
     pub shrinkage: Option<u32>,
-    /// For `cold-state`: how long the sale lasts [default: 300]
+    /// For `cold-state`: how long the sale lasts [default: 300]. For `slow-machine`: how long the trouble does [default: 30]
     #[arg(long, value_parser = clap::value_parser!(u64).range(3..))]
     pub seconds: Option<u64>,
     /// For `hostile`: plays only this attack. It may be given more than once.
     #[arg(long = "attack", value_name = "NAME")]
     pub attacks: Vec<String>,
-    /// For `changes`, `festival`, `greedy-tenant`, `lots`, `rush`, `slow-subnet`, `soak`, `storms`, `thin-links` and `world`: plays only this scenario. It may be given more than once.
+    /// For `changes`, `festival`, `greedy-tenant`, `lots`, `rush`, `slow-machine`, `slow-subnet`, `soak`, `storms`, `thin-links` and `world`: plays only this scenario. It may be given more than once.
     #[arg(long = "scenario", value_name = "NAME")]
     pub scenarios: Vec<String>,
     /// For `storms`: takes this share of a core as each gateway's limit, and does not measure what they use. For `gateway-costs`: the gateway's cores.

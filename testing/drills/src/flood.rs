@@ -38,6 +38,8 @@ pub(crate) struct Flood {
     pub(crate) subnet: SubnetId,
     /// Which of the neighbour's cells it goes round, as [`Neighbour::cell`] counts them.
     pub(crate) cells: Range<u64>,
+    /// The nodes that it goes round.
+    pub(crate) nodes: Range<usize>,
     pub(crate) during: Span,
     pub(crate) per_s: f64,
     /// Nothing is sent while this many calls have had no answer.
@@ -66,6 +68,8 @@ pub(crate) struct Heard {
     pub(crate) sent: u64,
     /// When each certified reply came, in seconds of the sale.
     pub(crate) replies: Vec<f64>,
+    /// The longest that a call waited for its last verdict or a refusal, in seconds.
+    pub(crate) longest_wait_s: f64,
     /// Certified verdicts that are not replies.
     pub(crate) failures: u64,
     /// "Not accepted, send it again later."
@@ -86,7 +90,8 @@ struct Pouring {
     verifier: Arc<Verifier>,
     callers: u64,
     idle: VecDeque<Caller>,
-    under_way: HashMap<CallId, Option<Caller>>,
+    /// With the second of the sale in which each was sent.
+    under_way: HashMap<CallId, (f64, Option<Caller>)>,
     heard: Heard,
 }
 
@@ -98,6 +103,7 @@ impl Flood {
             of,
             subnet,
             cells,
+            nodes: 0..usize::MAX,
             during,
             per_s,
             under_way_max: usize::MAX,
@@ -114,6 +120,7 @@ impl Flood {
         clock.until((during.start * 1e6) as u64).await;
         let (mut tasks, (tell, mut responses)) = (JoinSet::new(), mpsc::channel(64));
         let members = verifier.network().subnets[usize::from(self.subnet.0)].members.iter();
+        let members = members.take(self.nodes.end).skip(self.nodes.start);
         let open = |address: &String| {
             let (link, frames) = mpsc::channel(FRAMES_QUEUED_MAX);
             tasks.spawn(keep_link(format!("ws://{address}/v1/socket"), frames, tell.clone()));
@@ -133,7 +140,7 @@ impl Flood {
                     // The link to a node that is down stays full, and its share goes to the next.
                     if count > 0 && let Some(Ok(room)) = links.next().map(|link| link.try_reserve()) {
                         offered += count;
-                        room.send(encode(&pouring.requests(count)?));
+                        room.send(encode(&pouring.requests(now_s(), count)?));
                     }
                 }
                 () = tokio::time::sleep(REDIAL) => {}
@@ -144,12 +151,12 @@ impl Flood {
 }
 
 impl Pouring {
-    fn requests(&mut self, count: u64) -> Result<Vec<Request>> {
+    fn requests(&mut self, now_s: f64, count: u64) -> Result<Vec<Request>> {
         let room = self.flood.under_way_max.saturating_sub(self.under_way.len());
-        (0..count.min(room as u64)).map(|_| self.request()).collect()
+        (0..count.min(room as u64)).map(|_| self.request(now_s)).collect()
     }
 
-    fn request(&mut self) -> Result<Request> {
+    fn request(&mut self, now_s: f64) -> Result<Request> {
         self.heard.sent += 1;
         let cheap = [Op::Burn(0)];
         let (ops, nonces_ahead) = match &self.flood.of {
@@ -159,7 +166,7 @@ impl Pouring {
             Load::Made(make) => {
                 let request = make(self.heard.sent)?;
                 if let Request::Call(call) | Request::CallWithPass(call, _) = &request {
-                    self.under_way.insert(call.id(), None);
+                    self.under_way.insert(call.id(), (now_s, None));
                 }
                 return Ok(request);
             }
@@ -180,7 +187,7 @@ impl Pouring {
             // The signature stays well formed, so that only a full check can tell.
             call = SignedCall::parse([call.bytes(), &b"!"[..]].concat().into())?;
         }
-        self.under_way.insert(call.id(), Some(caller));
+        self.under_way.insert(call.id(), (now_s, Some(caller)));
         Ok(Request::Call(call))
     }
 
@@ -197,12 +204,12 @@ impl Pouring {
                             Verdict::Replied(_) => self.heard.replies.push(now_s),
                             Verdict::Refused(_) | Verdict::Failed(_) => self.heard.failures += 1,
                         }
-                        self.settle(receipt.call, Nonce::next);
+                        self.settle(now_s, receipt.call, Nonce::next);
                     }
                 }
                 Response::NotAccepted(call, why) if self.under_way.contains_key(&call) => {
                     self.refused(&why);
-                    self.settle(call, |nonce| nonce);
+                    self.settle(now_s, call, |nonce| nonce);
                 }
                 Response::Read(_, Ok(_)) => self.heard.replies.push(now_s),
                 Response::Read(_, Err(why)) => self.refused(&why),
@@ -219,8 +226,10 @@ impl Pouring {
         }
     }
 
-    fn settle(&mut self, call: CallId, next: impl Fn(Nonce) -> Nonce) {
-        if let (Some(Some(caller)), Load::Calls(_)) = (self.under_way.remove(&call), &self.flood.of) {
+    fn settle(&mut self, now_s: f64, call: CallId, next: impl Fn(Nonce) -> Nonce) {
+        let Some((sent_s, caller)) = self.under_way.remove(&call) else { return };
+        self.heard.longest_wait_s = self.heard.longest_wait_s.max(now_s - sent_s);
+        if let (Some(caller), Load::Calls(_)) = (caller, &self.flood.of) {
             self.idle.push_back(Caller { nonce: next(caller.nonce), ..caller });
         }
     }

@@ -39,6 +39,7 @@ mod nodes;
 mod overload;
 mod player;
 mod slow_execution;
+mod slow_machine;
 mod slow_subnet;
 mod soak;
 mod storms;
@@ -83,6 +84,8 @@ pub enum Name {
     WeakMakers,
     /// Costly calls at three times what execution can run
     SlowExecution,
+    /// Four nodes are down, and a fifth runs at a quarter of its speed
+    SlowMachine,
     /// Subnets are throttled, and then cut off until the streams to them are full
     SlowSubnet,
     /// A neighbour and its clients take all that they can
@@ -130,6 +133,7 @@ impl Name {
             Self::Soak => soak::run(drill),
             Self::WeakMakers => weak_makers::run(drill),
             Self::SlowExecution => slow_execution::run(drill),
+            Self::SlowMachine => slow_machine::run(drill),
             Self::SlowSubnet => slow_subnet::run(drill),
             Self::GreedyTenant => greedy_tenant::run(drill),
             Self::Browsers => browsers::run(drill),

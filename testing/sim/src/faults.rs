@@ -263,6 +263,11 @@ impl Sim {
         self.each(nodes, |node| _ = node.slowness.insert(lane, by));
     }
 
+    /// Makes all that they compute take so many `times` as long.
+    pub fn slow_cpu(&mut self, nodes: impl IntoIterator<Item = usize>, times: u32) {
+        self.each(nodes, |node| node.cpu_slowdown = times);
+    }
+
     pub fn lie(&mut self, nodes: impl IntoIterator<Item = usize>, lie: Lie) {
         self.each(nodes, |node| node.set_lie(Some(lie)));
     }
@@ -280,7 +285,7 @@ impl Sim {
         self.each(nodes, |node| {
             (node.side, node.isolated, node.delay) = (0, false, Duration::ZERO);
             node.slowness.clear();
-            node.jump_us = 0;
+            (node.jump_us, node.cpu_slowdown) = (0, 1);
             node.set_lie(None);
         });
     }

@@ -97,6 +97,7 @@ impl Sim {
                 signature,
                 valid_from: header.height,
                 is_unhurried: false,
+                speed: Default::default(),
             }),
         );
     }

@@ -43,6 +43,8 @@ pub(crate) struct Node {
     pub(crate) may_diverge: bool,
     /// Added to each job of a worker.
     pub(crate) slowness: BTreeMap<WorkerKind, Duration>,
+    /// All that its threads compute takes so many times as long.
+    pub(crate) cpu_slowdown: u32,
     /// How long the log's last job was to wait and sync.
     pub(crate) sync_time: Duration,
     /// Nodes of a subnet reach each other only on the same side.
@@ -213,6 +215,7 @@ impl Node {
             side: 0,
             isolated: false,
             is_deaf: false,
+            cpu_slowdown: 1,
             delay: Duration::ZERO,
             skew: Duration::ZERO,
             jump_us: 0,
@@ -230,6 +233,11 @@ impl Node {
     /// An adaptive liar may have any machine and any link, so it is charged for neither.
     pub(crate) fn pays(&self) -> bool {
         !matches!(self.lie, Some(Lie::Adaptive(_)))
+    }
+
+    /// What each nanosecond of [`costs`](crate::costs) takes on its machine.
+    pub(crate) fn cost_factor(&self) -> u32 {
+        if self.pays() { self.cpu_slowdown } else { 0 }
     }
 
     pub(crate) fn wall_clock(&self, now: Time) -> Time {

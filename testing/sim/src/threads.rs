@@ -134,7 +134,7 @@ impl Sim {
         let liars = self.nodes.iter().filter(|it| it.lie.is_some() && it.identity.node.subnet == me.subnet);
         let liars: NodeSet = liars.map(|liar| liar.identity.node.index).collect();
         let node = &mut self.nodes[number];
-        let (now, wall, pays) = (self.now, node.wall_clock(self.now), node.pays());
+        let (now, wall, factor) = (self.now, node.wall_clock(self.now), node.cost_factor());
         let Some(process) = node.process.as_mut().filter(|process| !process.is_busy) else { return };
         let inbox = &mut process.inbox;
         if inbox.readable_at(&process.core) <= now || !inbox.requests.is_empty() || !inbox.done.is_empty() {
@@ -207,7 +207,7 @@ impl Sim {
         cost += cost_of_sending(&effects) + costs::of_signatures(&mut self.counts);
         count_poll(&effects, &mut self.counts);
         process.is_busy = true;
-        let ends = if pays { self.now + cost } else { self.now };
+        let ends = self.now + cost * factor;
         self.schedule_for(number, ends, Happening::TurnEnded(self.nodes[number].conduct(), effects));
         self.set_alarm(number);
         if !liars.contains(me.index) {
@@ -238,7 +238,7 @@ impl Sim {
     /// Rule `verify.brief`. They prolong the replica's own turn, as on a real node.
     fn run_brief_jobs(&mut self, number: usize, conduct: Conduct, jobs: Vec<Job>) {
         let node = &mut self.nodes[number];
-        let pays = node.pays();
+        let factor = node.cost_factor();
         let Some(process) = node.process.as_mut().filter(|_| !jobs.is_empty()) else { return };
         costs::of_signatures(&mut Counts::default());
         for job in jobs {
@@ -247,7 +247,7 @@ impl Sim {
         }
         process.is_busy = true;
         let cost = costs::of_signatures(&mut self.counts);
-        let ends = if pays { self.now + cost } else { self.now };
+        let ends = self.now + cost * factor;
         self.schedule_for(number, ends, Happening::TurnEnded(conduct, Vec::new()));
     }
 
@@ -268,7 +268,7 @@ impl Sim {
     /// Work is done after the delay, so that a crash before then loses it.
     fn work(&mut self, number: usize, lane: WorkerKind) {
         let node = &mut self.nodes[number];
-        let pays = node.pays();
+        let factor = node.cost_factor();
         let Some(Process { lanes, logged, .. }) = &mut node.process else { return };
         let Some(queue) = lanes.get_mut(&lane) else { return };
         costs::of_signatures(&mut Counts::default());
@@ -284,7 +284,7 @@ impl Sim {
         let cost = costs::TURN
             + costs::of_signatures(&mut self.counts)
             + costs::of_gas(done.iter().map(Done::gas_used).sum());
-        let ends = if pays { self.now + cost } else { self.now };
+        let ends = self.now + cost * factor;
         self.executed.extend(done.iter().filter_map(Done::header).map(|header| (number, header)));
         self.schedule_for(number, ends + waited, Happening::WorkEnded(lane, done));
     }

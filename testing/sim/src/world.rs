@@ -22,6 +22,7 @@ use crate::logged::Logged;
 use crate::meddling::{Meddler, Sending};
 use crate::node::{Node, Process, Queue};
 use crate::observer::{Conduct, Observer};
+use crate::single_tries::{SINGLE_TRIES_ADDRESS, SingleTries};
 use crate::threads::{Happening, Inbox};
 use crate::{Counts, LinkModel, Setup};
 
@@ -41,6 +42,7 @@ pub struct Sim {
     pub(crate) orders: Orders,
     pub(crate) dispatchers: Vec<Dispatcher>,
     pub(crate) client_gives_up: bool,
+    pub(crate) single_tries: SingleTries,
     /// What each subnet's liars may call to fill its execution.
     pub(crate) costly_calls: BTreeMap<SubnetId, CostlyCall>,
     pub(crate) observer: Observer,
@@ -95,6 +97,7 @@ impl Sim {
             dispatchers: network.subnet_ids().filter_map(dispatcher).collect(),
             orders: Orders::new(),
             client_gives_up: true,
+            single_tries: SingleTries::new(verifier.clone()),
             executed: Vec::new(),
             observer: Observer::new(&network),
             costly_calls: BTreeMap::new(),
@@ -310,6 +313,9 @@ impl Sim {
                         self.transmit(transfer, &bytes, held_for, Happening::Peer);
                     }
                 }
+            }
+            Effect::Respond(connection, response) if connection.origin.address == SINGLE_TRIES_ADDRESS => {
+                self.single_tries.hear(self.now, id.subnet, response)
             }
             Effect::Respond(connection, _) if connection.origin.address != 0 => {}
             Effect::Respond(_, response) => {

@@ -1,4 +1,4 @@
-//! **`admission.window`.** The one controller for load: how much work this node may have *in flight*, which is admitted and not executed.
+//! **`admission.window`.** The one controller for load: how much work this node may have *in flight*, which is admitted and not executed by a quorum.
 //!
 //! By Little's law, work in flight = rate × time in flight. So a node measures the rate at which its own calls are executed, and
 //! keeps as much in flight as that rate clears in the time that a call should take. Whatever is short, be it execution, CPU, links
@@ -19,11 +19,14 @@
 //!
 //! - *Usual* is three round trips, and the *target* is one and a half rounds, or 100 ms. The slowness is that
 //!   of the last block, up to 300 ms.
+//! - A call stays in flight until this node has executed its block, and has a certificate of at most two
+//!   heights below that, or three while blocks cost under 150 ms. So a queue in front of a slow node that the
+//!   quorum needs counts, and distance does not.
 //! - While the node's batches are large enough to need acknowledgements (`batches.acknowledged`), the round
 //!   that those take is usual too.
 //! - A *heavy caller* has five recent calls, and a *crowd* is 500 other calls a second.
-//! - A call's *work* is its tenant's recent time of execution for each call, or 64 ns for each byte if that
-//!   is more. Calls stay in flight until the bytes before them would have been carried at that speed.
+//! - A call's *work* is its tenant's recent cost of execution for each call (`flow.speed`), or 64 ns for each
+//!   byte if that is more. Calls stay in flight until the bytes before them would have been carried at that speed.
 //! - A tenant's fair share is its part of the `assured_gas` of the tenants that are active.
 //! - The limit begins when two blocks in a row find the oldest call later than usual + target, and no less
 //!   late the second time. It ends a second, or four rounds, after that last happened or a call was last held
@@ -59,7 +62,7 @@ const WAIT_MAX: Duration = Duration::from_secs(20);
 /// What admission learns from a block that has been executed.
 #[derive(Default)]
 pub struct BlockReport {
-    /// When the last of this node's batches in it was sealed. Blocks take a node's batches in order, so any older ones have been lost.
+    /// When the last of this node's batches was sealed whose flight now ends. Blocks take a node's batches in order, so any older ones have been lost.
     pub sealed_through: Option<Time>,
     /// To a quorum.
     pub round_trip: Duration,
@@ -67,7 +70,7 @@ pub struct BlockReport {
     pub span: Duration,
     /// Rule `batches.acknowledged`. The round before that, if this node's oldest batches were too large to be named without it.
     pub acknowledging: Duration,
-    /// How long its execution took.
+    /// How long its execution takes the slowest node that is needed.
     pub took: Duration,
     pub loads: BTreeMap<TenantId, TenantLoad>,
     /// For each tenant that it had too little gas for, how many of this node's calls were too many.
@@ -296,7 +299,9 @@ impl Window {
         self.room.size = rate * strict_time;
         self.room.per_second = self.room.size / (usual + self.rounds(1.0)).as_secs_f64();
 
-        let rate_of_all = self.tenants.values().map(Tenant::work).sum::<f64>() / self.memory().as_secs_f64();
+        // Blocks that have waited for a slow node come in bursts, just after which the subnet seems to do more than it can.
+        let work_of_all: f64 = self.tenants.values().map(Tenant::work).sum();
+        let rate_of_all = (work_of_all / self.memory().as_secs_f64()).min(1.0);
         let weights: f64 = self.tenants.keys().map(|id| self.weight(*id) as f64).sum();
         let measures = Measures {
             now,

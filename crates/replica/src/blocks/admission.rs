@@ -10,7 +10,7 @@ use tess_ingress::{BlockReport, CallCoordinates, CheckedCalls, Refusal, TenantTe
 use tess_protocol::api::Rejection;
 use tess_protocol::limits::BLOCK_GAS_MAX;
 use tess_protocol::time_proof::TimeCall;
-use tess_protocol::{Batch, CallId, CellId, NodeIndex, Nonce, SignedCall, TenantId, Time};
+use tess_protocol::{Batch, CallId, CellId, Height, NodeIndex, Nonce, SignedCall, TenantId, Time};
 
 use crate::ConnectionId;
 use crate::edge::pending_requests::{PendingRequests, SentWith};
@@ -19,6 +19,10 @@ use crate::outbox::Outbox;
 
 /// The times of this many batches are kept. Only a subnet that has stopped has more on their way.
 const SEALED_MAX: usize = 256;
+/// Rule `admission.window`. When all nodes keep up, the certificates of so many executed blocks may still be on their way.
+const UNCERTIFIED_USUAL: u64 = 2;
+/// One more may be while blocks cost less than this. A node that runs in fits would otherwise often find nothing to execute.
+const CHEAP_BLOCK: Duration = Duration::from_millis(150);
 /// So many time calls may wait for a batch. Older ones have kept their clients waiting for seconds.
 const TIME_CALLS_MAX: usize = 32;
 
@@ -32,7 +36,7 @@ pub(crate) struct BlockTimes {
     /// From the making of the block before it until its own, and until now.
     pub(crate) period: Duration,
     pub(crate) span: Duration,
-    /// Its execution.
+    /// Its execution, on the slowest node that a quorum needs (rule `flow.speed`).
     pub(crate) took: Duration,
     /// To a quorum.
     pub(crate) round_trip: Duration,
@@ -48,6 +52,8 @@ pub(crate) struct Admission {
     taken: Vec<(CallId, SentWith, ConnectionId)>,
     /// This node's batches that have not been executed, and when each was sealed.
     sealed: VecDeque<(Arc<Batch>, Time)>,
+    /// The executed blocks whose calls are still in flight. Each has the time at which the last of this node's batches in it was sealed.
+    uncertified: VecDeque<(Height, Time)>,
     /// [`BlockTimes::period`] of the last block.
     last_period: Duration,
     congested_cells: BTreeSet<CellId>,
@@ -68,6 +74,7 @@ impl Admission {
             time_calls: VecDeque::new(),
             taken: Vec::new(),
             sealed: VecDeque::new(),
+            uncertified: VecDeque::new(),
             last_period: Duration::ZERO,
             congested_cells: BTreeSet::new(),
             refusing_cells: BTreeSet::new(),
@@ -178,6 +185,7 @@ impl Admission {
         now: Time,
         BlockTimes { period, span, took, round_trip }: BlockTimes,
         unacknowledged_bytes_max: usize,
+        certified: Height,
         executed: &Executed,
     ) {
         self.refusing_cells = executed.refusing.iter().copied().collect();
@@ -187,7 +195,12 @@ impl Admission {
         let is_large = oldest.map(|(batch, _)| batch.size()).sum::<usize>() > unacknowledged_bytes_max;
         let acknowledging = std::mem::replace(&mut self.last_period, period) * is_large.into();
         let last = self.sealed.iter().rposition(|(batch, _)| payload.batches.contains(&batch.id()));
-        let sealed_through = last.and_then(|last| self.sealed.drain(..=last).next_back()).map(|(_, at)| at);
+        let sealed_at = last.and_then(|last| self.sealed.drain(..=last).next_back()).map(|(_, at)| at);
+        self.uncertified.extend(sealed_at.map(|at| (executed.summary.block.height, at)));
+        let usual = UNCERTIFIED_USUAL + u64::from(took < CHEAP_BLOCK);
+        let ended =
+            self.uncertified.iter().take_while(|(height, _)| height.above(certified) <= usual).count();
+        let sealed_through = self.uncertified.drain(..ended).next_back().map(|(_, at)| at);
         let loads = executed.loads.clone();
         let report = BlockReport { sealed_through, round_trip, span, acknowledging, took, loads, excess };
         self.calls.executed(now, &report);

@@ -8,7 +8,7 @@
 //! | logged, not finalized | 64 MiB of batches | payloads | `making.room` |
 //! | finalized, not executed | two heights; up to four over long distances, or in a wide subnet with gas to spare | payloads | `making.room` |
 //! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | `snapshot.consensus-ahead` |
-//! | executed, not certified | four heights | payloads | `making.room` |
+//! | executed, not certified | four heights, or half a second more on the slowest node that is needed | payloads | `making.room`, `flow.speed` |
 //! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | `flow.certificates` |
 //! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | `flow.checkpoint`, `flow.rate` |
 //!
@@ -49,6 +49,7 @@
 mod execution_window;
 mod long_rounds;
 mod slow_checkpoints;
+mod speeds;
 mod uncertified_blocks;
 
 use std::time::Duration;
@@ -63,6 +64,8 @@ pub(crate) use self::execution_window::Distance;
 use self::execution_window::{BlockCost, EXECUTION_WINDOW};
 use self::long_rounds::{GasLimits, LongRounds};
 use self::slow_checkpoints::SlowCheckpoints;
+pub use self::speeds::Speed;
+use self::speeds::{Execution, Speeds};
 use self::uncertified_blocks::UncertifiedBlocks;
 use crate::TestLimits;
 use crate::blocks::block_store::BlockStore;
@@ -124,6 +127,7 @@ pub(crate) struct FlowControl {
     /// Rule `flow.overdraft`. Whether the state worker has been told to run its next block in any case.
     has_overdraft: bool,
     slow_checkpoints: SlowCheckpoints,
+    pub(crate) speeds: Speeds,
 
     /// When the last block came back from execution, and how long the rests after it are (`flow.checkpoint`, `catch-up.slack`).
     executed_at: Time,
@@ -208,6 +212,7 @@ impl FlowControl {
             hold: WriteStall::None,
             has_overdraft: false,
             slow_checkpoints: SlowCheckpoints::new(me, subnet),
+            speeds: Speeds::new(me, subnet),
             executed_at: now,
             slowed_rest: Duration::ZERO,
             slack: Duration::ZERO,
@@ -233,29 +238,30 @@ impl FlowControl {
     }
 
     /// A block that was handed over at that time has taken the state `period` further. Returns how long it took, not
-    /// counting its wait behind others.
+    /// counting its wait behind others, and its cost (rule `flow.speed`).
     pub(crate) fn executed(
         &mut self,
         now: Time,
-        handed_over_at: Time,
+        (height, handed_over_at): (Height, Time),
         period: Duration,
         gas: u64,
         width: Width,
-    ) -> Duration {
+    ) -> (Duration, Duration) {
         let started = handed_over_at.max(self.progress_at);
         self.slack = (now.since(started) / SLACK_DIVISOR).min(SLACK_MAX);
         self.slowed_rest =
             Duration::from_micros(replay_gas(gas, now.since(started)) / (SLOWED_GAS_PER_S / 1_000_000));
         self.block_gas = (7 * self.block_gas + gas) / 8;
         self.block_time = (7 * self.block_time + now.since(started)) / 8;
-        self.long_rounds.executed(period, now.since(started), gas);
+        let cost = self.speeds.executed(now, height, Execution { gas, took: now.since(started), period });
+        self.long_rounds.executed(period, cost, gas);
         self.cost = BlockCost { gas: gas.max(self.block_gas), time: self.block_time, width };
         // A slowed node has not waited for the block, but for its turn.
         let starved =
             if self.hold == WriteStall::Slowed { Duration::ZERO } else { started.since(self.progress_at) };
         self.waited = (self.waited + starved).saturating_sub(period / WORTHWHILE_SPEED).min(WAITED_MAX);
         (self.executed_at, self.progress_at, self.has_overdraft) = (now, now, false);
-        now.since(started)
+        (now.since(started), cost)
     }
 
     /// The state worker holds a certified state of this height.
@@ -287,6 +293,7 @@ impl FlowControl {
     pub(crate) fn restart(&mut self, now: Time) {
         self.forget_waits(now);
         self.uncertified.clear();
+        self.speeds.restart();
     }
 
     pub(crate) fn forget_waits(&mut self, now: Time) {
@@ -316,6 +323,7 @@ impl FlowControl {
     ) -> PayloadRoom {
         let window = if self.is_checkpoint_late() { EXECUTION_WINDOW } else { self.cost.window(distance) };
         let is_backed_up = backlog.unsigned_heights > UNSIGNED_HEIGHTS_MAX
+            || self.speeds.is_quorum_behind()
             || backlog.unfinalized_bytes > UNFINALIZED_BYTES_MAX;
         PayloadRoom {
             ends_at: match is_backed_up {
@@ -431,6 +439,15 @@ impl FlowControl {
     pub(crate) fn gas_to_reach(&self, height: Height, store: &BlockStore) -> u64 {
         replay_gas(self.block_gas, self.block_time).saturating_mul(height.above(store.executed_height()))
     }
+
+    /// Rule `snapshot.when`. The same while the subnet waits for this replica. A slow machine takes far longer than gas is priced
+    /// at, so its replay then counts for its time.
+    pub(crate) fn urgent_gas_to_reach(&self, height: Height, store: &BlockStore) -> u64 {
+        let block_nanos = self.speeds.time_if_slow(self.block_gas).unwrap_or_default().as_nanos() as u64;
+        block_nanos
+            .saturating_mul(height.above(store.executed_height()))
+            .max(self.gas_to_reach(height, store))
+    }
 }
 
 /// Rule `flow.checkpoint`. Slowing is meant to slow the subnet. If that has gone on without this node, the blocks must be executed
@@ -464,7 +481,13 @@ mod tests {
             for _ in 0..100 {
                 let began = now;
                 now = now + Duration::from_millis(took_ms);
-                flow.executed(now, began, Duration::from_millis(100), BLOCK_GAS_MAX, Width::default());
+                flow.executed(
+                    now,
+                    (Height(1), began),
+                    Duration::from_millis(100),
+                    BLOCK_GAS_MAX,
+                    Width::default(),
+                );
             }
             flow.gas_to_reach(Height(100), &store).div_ceil(1_000_000)
         };

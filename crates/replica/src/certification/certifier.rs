@@ -58,7 +58,7 @@ use tess_protocol::{
 use crate::certification::share_combiner::ShareCombiner;
 use crate::certification::signed_headers::SignedHeaders;
 use crate::outbox::Outbox;
-use crate::{HeaderShare, PeerMessage};
+use crate::{HeaderShare, PeerMessage, Speed};
 
 /// How many executed heights may wait for a certificate. Older ones are certified through their successors.
 /// Shares are kept for as many heights ahead, and a replica that is further behind than this signs nothing.
@@ -107,6 +107,8 @@ pub(crate) struct Certifier {
     /// Rule `headers.logged`. The shares that wait for the disk, oldest first.
     unsynced: VecDeque<HeaderShare>,
     own_share: Option<HeaderShare>,
+    /// Rule `flow.speed`. What this replica's next share says.
+    pub(crate) speed: Speed,
     /// A repair that was begun since the last poll.
     diverged: Option<CertifierEvent>,
     /// Rule `epoch.compared`. This replica's header of a stop, until a quorum has computed the same.
@@ -238,6 +240,7 @@ impl Certifier {
             signed,
             unsynced: VecDeque::new(),
             own_share: None,
+            speed: Speed::default(),
             diverged: None,
             last_header: None,
             sent: Default::default(),
@@ -442,10 +445,41 @@ impl Certifier {
         let Some((share, signature)) = sign(shares) else { return false };
         let valid_from =
             if self.valid.contains(&header.height) { self.valid.start } else { header.height.next() };
-        let (epoch, is_unhurried) = (self.epoch, false);
-        self.unsynced.push_back(HeaderShare { epoch, header, share, signature, valid_from, is_unhurried });
+        let (epoch, is_unhurried, speed) = (self.epoch, false, self.speed);
+        self.unsynced.push_back(HeaderShare {
+            epoch,
+            header,
+            share,
+            signature,
+            valid_from,
+            is_unhurried,
+            speed,
+        });
         self.signed.log(header, out);
         true
+    }
+
+    /// Only for the design of `replica/unexecuted.rs`. The share vouches for no batch, and asks nobody to wait for this replica.
+    pub(crate) fn sign_unexecuted(
+        &mut self,
+        header: Header,
+        sign: impl FnOnce(&Shares) -> Option<(Share, Signature)>,
+        out: &mut Outbox,
+    ) {
+        if let Some((share, signature)) = sign(&Shares::new(&header.message(self.network))) {
+            let (epoch, valid_from, is_unhurried) = (self.epoch, header.height.next(), false);
+            let speed = Speed { micros_per_million_gas: 0, asks_for_relief: true };
+            self.unsynced.push_back(HeaderShare {
+                epoch,
+                header,
+                share,
+                signature,
+                valid_from,
+                is_unhurried,
+                speed,
+            });
+            self.signed.log(header, out);
+        }
     }
 
     /// Rule `headers.logged`. Counts and sends the next share that is on disk, now that those up to `synced` are.

@@ -10,7 +10,8 @@
 //! - Its waits for blocks add up to a second, less an eighth of the block time that they gained.
 //! - f + 1 peers offer a snapshot that saves 2 billion gas, as `checkpoint.when` counts it, since a full
 //!   subnet goes on as fast as a replay. This case lapses once execution has won, or while `flow.checkpoint`
-//!   stops execution. While f + 1 peers are stalled, 1 billion always suffices.
+//!   stops execution. While f + 1 peers are stalled, 1 billion always suffices, and each nanosecond of a slow
+//!   node's replay (`flow.speed`) counts as a unit.
 //!
 //! Pieces wait for the node's own blocks. So blocks that are over half full are handed to execution singly,
 //! and others in twos. While the snapshot has f + 1 sources, the replay also *pauses* once, for half of what
@@ -208,9 +209,17 @@ impl CatchUp {
     /// Rule `snapshot.when`. Each round of pieces waits for the block that is being executed, so a long replay slows the download
     /// that would save it. The pause is half of what the replay takes beyond the first second, in case the download loses.
     fn review_pause(&mut self, now: Time, store: &BlockStore, flow: &FlowControl) {
-        let gas = flow.gas_to_reach(self.target(), store).saturating_sub(URGENT_REPLAY_GAS_MAX);
+        let gas = self.gas_to_reach(self.target(), store, flow).saturating_sub(URGENT_REPLAY_GAS_MAX);
         if gas > 0 && self.has_honest_source() {
             self.pause.get_or_insert((now, Duration::ZERO)).1 = Duration::from_nanos(gas / 2).min(PAUSE_MAX);
+        }
+    }
+
+    fn gas_to_reach(&self, height: Height, store: &BlockStore, flow: &FlowControl) -> u64 {
+        if self.is_urgent() {
+            flow.urgent_gas_to_reach(height, store)
+        } else {
+            flow.gas_to_reach(height, store)
         }
     }
 
@@ -469,7 +478,7 @@ impl CatchUp {
             false => u64::MAX,
         };
         let is_useful = |offer: &&Certificate| {
-            let saves_replay = flow.gas_to_reach(offer.header.height, store) > replay_gas_max
+            let saves_replay = self.gas_to_reach(offer.header.height, store, flow) > replay_gas_max
                 && self.sources(offer).len() > self.faults;
             let is_far = offer.header.time.since(store.executed_time()) > self.lead_min.unwrap_or(HISTORY);
             let is_quicker = (is_far || saves_replay) && !self.prefers_replay(offer, store);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tess_failpoints::probe;
+use tess_failpoints::{Failpoint, probe};
 use tess_protocol::api::Phase;
 use tess_protocol::{Batch, BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
 use tess_streams::StreamMessage;
@@ -97,6 +97,10 @@ impl Replica {
             PeerMessage::LacksBatches(batches) => self.batches.pool.declined(now, from, &batches),
             PeerMessage::HeaderShare(share) => {
                 self.batches.pool.executed_by(from, share.valid_from..=share.header.height);
+                if Failpoint::SignsUnexecuted.is_set() {
+                    self.note_peers_header(from, share.header);
+                }
+                self.flow.speeds.receive(now, from, share.header.height, share.speed);
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(now, from, share);
             }

@@ -96,6 +96,11 @@ fn slow_execution() {
 }
 
 #[test]
+fn slow_machine() {
+    passes(Name::SlowMachine);
+}
+
+#[test]
 fn slow_subnet() {
     passes(Name::SlowSubnet);
 }

@@ -12,7 +12,7 @@ use tess_protocol::{
     Batch, BatchId, Block, BlockHash, Certificate, Endorsement, Epoch, Height, Identity, NodeIndex, NodeSet,
     Opinion, SignedCall, Time, decode, encode,
 };
-use tess_replica::{HeaderShare, PeerMessage};
+use tess_replica::{HeaderShare, PeerMessage, Speed};
 
 use super::rules::Invention;
 use crate::setup::pick;
@@ -292,8 +292,17 @@ impl Forger {
                 thin(rng, ids);
                 ids.extend(self.any_batch(rng));
             }
-            PeerMessage::HeaderShare(HeaderShare { epoch, header, share, signature, valid_from, .. }) => {
+            PeerMessage::HeaderShare(HeaderShare {
+                epoch,
+                header,
+                share,
+                signature,
+                valid_from,
+                speed,
+                ..
+            }) => {
                 *valid_from = Height::GENESIS;
+                *speed = Speed { micros_per_million_gas: u32::MAX, asks_for_relief: true };
                 match rng.u8(0..3) {
                     0 => header.root = Hash::default(),
                     _ => header.height = nudge(rng, header.height),

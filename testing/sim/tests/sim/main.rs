@@ -42,6 +42,7 @@ mod repeated_snapshots;
 mod replays;
 mod restores;
 mod seeds;
+mod slow_machine;
 mod slow_subnets;
 mod snapshots;
 mod staleness;

@@ -6,8 +6,9 @@
 //!
 //! A node has *room* for a payload at height h if it has executed every finalized payload up to h - 2, at
 //! most 4 executed heights wait for a certificate or an endorsement, and its log holds at most 64 MiB of
-//! batches above the finalized height. Without room it makes only empty blocks. So rounds stretch by
-//! themselves to the speed of execution, for liars and honest makers alike.
+//! batches above the finalized height. The uncertified blocks may also cost at most 500 ms more than they
+//! took here (`flow.speed`). Without room it makes only empty blocks. So rounds stretch by themselves to the
+//! speed of execution, for liars and honest makers alike.
 //!
 //! Over long distances more blocks are on their way to being final, and that window of 2 grows, up to 4:
 //!

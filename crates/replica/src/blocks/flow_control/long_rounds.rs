@@ -8,7 +8,8 @@
 //!
 //! A maker asks for more only while rounds average 160 ms and a quarter of a block's gas, its execution idles
 //! for 30% of them, and its checkpoint is not late. For a voter those figures are 80 ms, a 16th and 10%.
-//! Otherwise the voter waits for f + 1 votes, so liars cannot load a slow subnet.
+//! Otherwise the voter waits for f + 1 votes, so liars cannot load a slow subnet. Execution is that of the
+//! slowest node that is needed (`flow.speed`), since the others idle while they wait for it.
 
 use std::time::Duration;
 
