@@ -35,6 +35,9 @@ Both builds ran in one sale, each on every second node, on eight cores of a busy
 
 Our first form of the first row put off the endorsement with the certificate, which would have delayed buys. We saw that by reading, and no count showed it.
 
+**A test at its limit.** `that_subnet_answers_within_5_s_if_the_node_was_away_for_60_s` lies at the threshold of [bug 149](bugs/bug-149-behind-a-busy-subnet.md), and these changes moved its wait to 5.002 s.
+Its node had heard that the subnet was stalled, and then waited for its next question before it chose a snapshot. It now chooses at once, and the wait is 4.67 s. Absences of 45 and 80 s take 4.0 and 6.2 s, as before.
+
 ## What did not pay
 
 | | |

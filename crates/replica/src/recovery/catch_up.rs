@@ -278,7 +278,12 @@ impl CatchUp {
     }
 
     pub(crate) fn receive_stalled(&mut self, now: Time, from: NodeIndex) {
+        let was_urgent = self.is_urgent();
         self.stalled.insert(from, now);
+        // Calls are waiting, so the offers that came with this word are looked at now, and not at the next question.
+        if self.is_urgent() && !was_urgent {
+            self.ask_at = now;
+        }
     }
 
     /// Rule `catch-up.stalled`. Whether an honest peer is waiting for a certificate, which may need this replica's share.
