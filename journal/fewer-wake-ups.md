@@ -45,6 +45,7 @@ Its node had heard that the subnet was stalled, and then waited for its next que
 | Ticks six times as long | 3.3% more, but blocks were final 1 ms later again, and votes for a block left 2 ms later |
 | The long tick from three missing messages | 1.0%, for 0.35 ms |
 | Putting a poll off for up to 60 ms, not 20 | 0.6% worse, which is noise |
+| No tick after a wake-up that had a poll | 1.1%, while another thread differed by 0.6 |
 | Padding the log with zeros, so that two syncs of three leave its size alone | In a model of a round's three syncs on ext4 without a journal, 688 µs became 663. The inode is written anyway |
 | That with direct writes; and into a file that was written beforehand | 544 and 509 µs. It would save 3% of a round, and needs aligned frames and another place for the seal |
 
@@ -56,3 +57,22 @@ These were only reasoned about.
 - **Having each slice checked by 2f + 1 of the voters.** Any quorum still holds an honest checker, and it saves 19 of a round's 100 checks. But `epoch.slices` takes f + 1 votes to mean that one honest node has checked.
 - **Finality on all n votes to notarize** would save a seventh of a round and a trip. A voter would have to stay with its first block until 2f + 1 had voted otherwise, by [bug 28](bugs/bug-28-later-liar.md), and a round that split 7 to 6 would never end.
 - **Executing a notarized block, and sending its share with the vote to finalize.** That saves a broadcast, a sync and a trip. The shares would need masks that cancel only when all n are there, and execution would need to be undone. It is the largest gain that we see, and did not fit in the time.
+
+## What stands in the way
+
+**We aimed to halve a round's cost, and missed.** These changes save about a tenth of the thread. Shares that wait for a vote save as much again at a pace of 60 to 70 ms, and less in longer rounds, where the next vote is seldom near.
+On a full machine with rounds of 150 ms, one subnet ran the build from before, and the other one with all of this and the cheaper signatures. The thread took 6.95 and 5.87 ms a round, in one sale.
+
+A profile of that build on two subnets is flat:
+
+| | % of the thread |
+|---|---|
+| sockets and TLS | 21 |
+| Ed25519 | 13 |
+| signing and combining shares, which no pairing is part of | 11 |
+| sleeping, waking, and waking others | 11 |
+| the allocator | 3 |
+| reading `/proc/stat` for `time.stretch` | 1.5 |
+
+A round has 31 to 44 writes, three syncs and one share to sign. Each costs two or three times what it would with warm caches, so only fewer broadcasts or fewer rounds can halve it.
+And a full machine spends what is saved on more rounds (`time.stretch`), so the cost of a call falls by less than that of a round.
