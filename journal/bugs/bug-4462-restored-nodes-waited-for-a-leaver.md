@@ -9,6 +9,15 @@
 Asking from the start was rejected, by reasoning alone. A survivor may hold a chain that contradicts the proof, and should have time to be heard first.
 
 **Cost.** Such a restore takes about 13 s more than one whose key folders have the proof.
-Take a chain that has gone on without a handover which another subnet knows, and has not yet renewed its shares. If it is restored from before that handover again, and its survivors are silent for 13 s, the restored nodes enter the lost epoch if they have its shares. They then wait for those survivors, and save nothing. Any message between the subnets could already cause that, as [bug 4001](bug-4001-a-stranger-stopped-a-restored-network.md) says of empty nodes. This is by reading, and has no test.
+Take a chain that has gone on without a handover which another subnet knows, and has not yet renewed its shares. If it is restored from before that handover again, and its survivors are silent for 13 s, the restored nodes enter the lost epoch if they have its shares. They then wait for those survivors, and save nothing. Any message between the subnets could already cause that, as [bug 4001](bug-4001-a-stranger-stopped-a-restored-network.md) says of empty nodes. The second fix narrows that.
 
 **Test.** The simulator's `it_learns_its_epoch_from_another_subnet_though_a_member_of_the_backup_has_left`. The tester's script passes on real processes.
+
+## The second fix
+
+The first fix was for members that have left, and took the proof whoever was silent. A restored node now takes an unconfirmed proof only once each member that it still waits for has other keys or addresses in that epoch, or has shown a proof itself.
+It would have to wait for the others in the new epoch too, so this delays no restore. It also covers a proof that a stranger or a slice brings.
+
+**Test.** `restored_nodes_enter_no_lost_epoch_while_a_survivor_is_silent`.
+
+**What is left.** If the only silent survivors are members that the lost epoch replaced, they look just like leavers.

@@ -57,8 +57,12 @@ impl Replica {
         }
     }
 
+    pub(super) fn awaited_members(&self) -> NodeSet {
+        self.consensus.unreached_peers().minus(self.awaiting.gone.members)
+    }
+
     fn awaits_nobody(&mut self, now: Time, why: Joining) -> bool {
-        let members = self.consensus.unreached_peers().minus(self.awaiting.gone.members);
+        let members = self.awaited_members();
         if !members.is_empty() {
             self.awaiting.answered.clear();
         }

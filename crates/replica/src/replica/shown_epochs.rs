@@ -8,8 +8,9 @@
 //!
 //! Any other proof may be all that a node has, since it may know none of the present members. It takes that one
 //! once it has neither served nor finalized anything for 3 s, which is time enough to hear from a chain that
-//! goes on. There are two exceptions. A node that is joining needs its shares for that epoch. And a node of a
-//! restored chain waits for the handover's date, since its clocks may have been set back.
+//! goes on. There are three exceptions. A node that is joining needs its shares for that epoch. A node of a
+//! restored chain waits for the handover's date, since its clocks may have been set back. And one that has just
+//! been restored first hears each member that keeps its place in that epoch, since that may hold another chain.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use tess_protocol::{Epoch, Height, NodeId, NodeIndex, Time};
 
 use super::Replica;
 use crate::key_store::KeyTask;
+use crate::recovery::founding::Joining;
 
 const QUIET_FOR: Duration = Duration::from_secs(3);
 
@@ -151,6 +153,17 @@ impl Replica {
         now.since(since) >= QUIET_FOR && !is_early
     }
 
+    /// Whether a member that this replica has yet to catch up with is the same in that epoch, and has not shown that it has left this one.
+    fn awaits_a_stayer(&self, change: &EpochChange) -> bool {
+        let present = self.directory.subnet();
+        let next = change.config.subnet(present);
+        self.awaited_members().iter().any(|seat| {
+            let index = usize::from(seat.0);
+            present.members.get(index) == next.members.get(index)
+                && !self.shown_epochs.proofs.contains_key(&seat)
+        })
+    }
+
     fn may_take_unconfirmed(&mut self, change: &EpochChange) -> bool {
         if self.joining.is_none() {
             return true;
@@ -161,5 +174,6 @@ impl Replica {
             self.work_on_keys(KeyTask::FindShares(Box::new(change.config.subnet(self.directory.subnet()))));
         }
         self.shown_epochs.has_shares[&epoch] == Some(true)
+            && !(self.joining == Some(Joining::Restored) && self.awaits_a_stayer(change))
     }
 }

@@ -254,3 +254,28 @@ fn a_lost_chains_proof_misleads_no_other_subnet() {
     sim.run_for(30 * SECOND);
     assert_eq!(sim.read(far, b"count"), Some(2u64), "subnet 1 no longer hears subnet 0");
 }
+
+/// What was left of bug 4462. The chain that has gone on without the handover is restored too, and its survivor is down for a while.
+#[test]
+fn restored_nodes_enter_no_lost_epoch_while_a_survivor_is_silent() {
+    for (seed, lost) in (0..).zip([Lost::Upgrade, Lost::Resharing]) {
+        let Disaster { mut sim, cell, backup, proof, .. } =
+            disaster(seed, 1, lost, Duration::ZERO, Duration::ZERO);
+        sim.restore(ALL, &backup);
+        all_serve(&mut sim);
+        sim.run_for(30 * SECOND);
+        assert_eq!(add(&mut sim, cell, 100), 105);
+        sim.kill(ALL);
+
+        sim.restore(0..3, &backup);
+        for _ in 0..80 {
+            sim.show_as_stranger(0..3, &proof);
+            sim.run_for(SECOND / 4);
+        }
+        sim.start([3]);
+
+        assert_eq!(epochs(&sim), [Epoch::FIRST; 4]);
+        all_serve(&mut sim);
+        assert_eq!(add(&mut sim, cell, 1), 106);
+    }
+}
