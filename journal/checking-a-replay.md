@@ -76,3 +76,18 @@ Demanding 2f + 1 denials would choose the other way. We keep this one, since the
 We then built the other rule. It ends that case, and breaks nine of the 18 other stories of wrong states that we played: six in which a bare quorum mends one node, five nodes that miscompute alike,
 and both splits that an operator's restart ends. Each of those would need `headers.disowned`, which gives up the same safety by hand, and [bug 3661](bugs/bug-3661-a-wrong-state-in-a-bare-quorum.md) could not be fixed. So it is not in.
 `a_liar_frees_no_node_that_replays_wrongly` is expected to fail. There two nodes are bound and two deny, which looks just like a subnet that had split two to two.
+
+### Why no narrower rule helps
+
+The two runs leave the node the same disk and the same messages, so more evidence is the only way out. These were weighed, by reasoning, against a second pair of runs.
+
+| The node is freed only if | Why the runs still look alike |
+|---|---|
+| the deniers have *signed* the rival header | The last f replay wrongly and were never bound, so they sign it. So do the liars |
+| the deniers signed the rival before the node's restart | The liars choose when the node sees their shares, and the last f can have executed the block late, by the wrong rules |
+| it found its mistake in the life in which it signed | A restart between the flipped bit and the repair would then stop a bare quorum for good, and restarting is how an operator ends a dispute |
+| the build is the same as when it signed | [Bug 701](bugs/bug-701-restart-after-a-wide-turn.md), the only wrong replay that we have seen, had one build |
+| certificates needed more than n - f logs | Nothing would be certified with f nodes down |
+
+So a rule keeps one of two things. Either a node whose state is wrong repairs it, and the subnet goes on without an operator once n - f nodes are sound (P48), or no reply changes though execution is not deterministic *and* a node lies.
+The first is promised, and the second is outside [the assumptions](../SECURITY.md#limits).
