@@ -1639,3 +1639,8 @@ The story that it shares with `a_node_keeps_its_state_though_the_other_chain_has
 | `a_request_gets_no_others_answer…` and `the_store_has_no_plain_hash…` | A repeat gets 502 once its person is erased, where it got the first answer (bug 4024) |
 | `restore-notice.test.ts` | Its chain also has forks, and a minute passes on the device |
 | Three of the storefront's `browsers.test.ts` | They match the new wording of "Taken", and the sentence about another browser, since a purchase now saves the code |
+
+## Beside rule `start.copied`
+
+`a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted` made its second cell by putting a copy back, which no longer makes one. It now renews the copy's file `born`, as a snapshot of the disk would have it, and asserts the same. The same steps without that are a new test.
+The helper of the tests of `tess admit`'s word first runs `tess keygen --operator`, which keeps the key and adds the new file.

@@ -13,3 +13,22 @@
 **The tests.** `a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted` on real processes, `a_name_that_a_copied_folder_gave_a_second_cell_is_closed_until_that_is_deleted`, and "a name that has two cells leads to neither" in TypeScript.
 
 **The cost.** A search takes as long as the slowest subnet that it asks, and at most 1 s longer than before.
+
+## The second fix
+
+The contents of a copy cannot tell, but the file system can: a copied file has a new time of birth. So the node keeps a file that holds its own time of birth, and a folder in which the two differ gets a new first height (rule `start.copied`).
+A few copies take over their peers' first height, as wiped nodes do. Over f of them doubt the chain, and all of a restore's gates close.
+
+| Choice | Other options, and why not |
+|---|---|
+| The time of birth | The time of the last change moves with `chown -R`, which Kubernetes can run at every start. Some file systems give a file another inode at each mount |
+| It only resets the first height | Marking the copy as `restored` would make it wait for every member and subnet, and tell it that it has nothing to keep. A lost chain's disk is often a copy |
+| Not in a network of one subnet | There `realign` has nothing to compare, so each move would need an operator for nothing |
+| A launcher excuses a copy of its whole folder | All subnets have then moved together, and people do copy their projects |
+
+**Tests.** `a_folder_that_is_put_back_by_copy_counts_as_restored`, and `a_network_whose_whole_folder_is_copied_suspects_no_restore`.
+
+**Cost.** Moving over f of a subnet's folders at once now needs `tess realign`. Each start writes one more small file.
+
+**What is left.** A snapshot of the disk keeps the time of birth. Only another subnet can know that such a subnet has gone back. The next thing to try is that nodes ask the other subnets after a pause for the newest header that they have of this one, and do not vouch if they lack it.
+That needs a new message, and a limit on the wait, since a restart must not depend on another subnet. It would miss a loss of which no subnet has seen a header.

@@ -58,3 +58,13 @@ That argument holds for `tess begin`, which asks for just this. A script that on
 **Tests.** `admitting_a_tenant_begins_no_chain_an_hour_after_the_ceremony`. `admitting_a_tenant_begins_no_chain_within_that_hour` is expected to fail.
 
 **Cost.** One metric. A network that is started over an hour after its ceremony needs `tess begin`, as its manual says.
+
+## The fifth fix
+
+A folder that is a copy cannot vouch that it has never seen the subnet. `tess keygen --operator` now leaves a file by which [a copy is known](bug-4003-a-copied-folder-gave-a-name-two-cells.md#the-second-fix), and `tess admit` gives no word from one.
+The nodes' folders cannot be judged so, since the manual has permits copied into containers. A folder that has only the key, as from a store of secrets, is treated as before.
+
+**Test.** `admitting_a_tenant_begins_no_chain_from_a_folder_that_was_put_back_by_copy`.
+
+**What remains** takes a snapshot of the governor's disk, or a copy of its key without that file. Then files, their times, peers and clock are all as at a first start, and `admitting_a_tenant_begins_no_chain_within_that_hour` plays just the steps that the manual says begin a chain.
+So only withdrawing that from the manual ends the bug, and every script that founds a network that way would stop.

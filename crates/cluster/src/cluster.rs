@@ -75,6 +75,8 @@ impl Cluster {
         limits::check_room(here.len(), subnets.len(), largest)?;
         here.iter().try_for_each(|&node| limits::check_ports(&folder, node, options.admin))?;
 
+        folder.excuse_copy_of_whole(&here)?;
+
         let mut faults = Faults::default();
         let mut nodes = BTreeMap::new();
         for node in here {

@@ -4,6 +4,7 @@
 //! network.json    what clients trust
 //! operator.key    the seed of the operator's key, in hex
 //! not-begun       until a launcher has seen the network serve
+//! born            by which a launcher knows a copy of the folder
 //! modules/        compiled cells, shared by the nodes
 //! releases/       a copy of each protocol version's `tess`
 //! nodes/0.3/      node.toml, identity.json, founding.json until its first start, log, data/, and saved/ once its disk has been copied
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tess_crypto::SecretKey;
-use tess_node::{Config, FoundingPermit, KeyFolder, Listen};
+use tess_node::{Config, FoundingPermit, KeyFolder, Listen, birth};
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::{Addresses, Network, NodeId, NodeIndex, SubnetId};
 
@@ -129,6 +130,19 @@ impl Folder {
             KeyFolder::new(&Config::new(founded.network_file(), identity, founded.data(node)))
         };
         Ok(Self { changes: Arc::new(Changes::read(&founded.network, keys)), ..founded })
+    }
+
+    /// Rule `start.copied`. If the whole folder is a copy, no subnet of it has gone back further than another.
+    pub(crate) fn excuse_copy_of_whole(&self, nodes: &[NodeId]) -> Result<()> {
+        let file = self.path.join(birth::FILE);
+        let is_copy = birth::is_copy(&file);
+        let of_nodes = nodes.iter().map(|node| self.data(*node).join(birth::FILE));
+        of_nodes.filter(|it| is_copy && it.exists()).try_for_each(fs::remove_file)?;
+        if is_copy || !file.exists() {
+            // Another host's launcher may be writing it just now. Without it, a copy only needs `tess realign`.
+            _ = birth::record(&file);
+        }
+        Ok(())
     }
 
     /// Makes a folder with what one host needs: the network, and the keys of its own nodes only. Those that have

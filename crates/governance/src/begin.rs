@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use tess_client::ConnectionPool;
 use tess_crypto::SecretKey;
+use tess_node::birth;
 use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE, NEW_PERMIT};
 use tess_protocol::{Call, CellId, Height, Nonce, Proof, SubnetId, TenantId, encode};
 use tess_session::{Session, Settings, on_each};
@@ -50,10 +51,12 @@ pub async fn begin(
 }
 
 /// Gives the word, if it is needed, to each founding subnet that this folder has never seen run, and whose ceremony was within the
-/// hour. An older one may have had a chain, if this folder has gone back together with the nodes. It never ends, and is to run beside a
-/// command, which reports a subnet that does not serve.
+/// hour. An older one may have had a chain, if this folder has gone back together with the nodes. So a folder that is a copy gives
+/// no word (rule `start.copied`). It never ends, and is to run beside a command, which reports a subnet that does not serve.
 pub async fn offer_to_unseen<T>(session: &Session, settings: &Settings) -> T {
-    if let Ok(key) = key_for(TenantId::OPERATOR, settings) {
+    if let Ok(key) = key_for(TenantId::OPERATOR, settings)
+        && settings.dir().is_ok_and(|dir| !birth::is_copy(&dir.join(birth::OF_OPERATOR)))
+    {
         let unseen = founding_subnets(&session.pool).filter(|subnet| !has_seen(session, *subnet));
         let offer = async |subnet| {
             while !is_new(&session.pool, subnet).await {

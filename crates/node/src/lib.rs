@@ -8,6 +8,7 @@
 mod addresses;
 mod admin;
 mod api;
+pub mod birth;
 mod clock;
 mod config;
 mod control;
@@ -20,6 +21,7 @@ mod folder;
 mod founding;
 mod huge_pages;
 mod key_folder;
+mod left_behind;
 mod link;
 mod mailbox;
 mod process;

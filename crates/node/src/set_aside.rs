@@ -31,21 +31,28 @@ pub(crate) fn finish(data: &Path, folder: &DataFolder) -> Result<()> {
     let finish = || {
         if draft.try_exists()? {
             fill(&draft, data, folder)?;
-            let mut places = (1..).map(|number| data.join(format!("{PREFIX}{number}")));
-            fs::rename(&draft, places.find(|place| !place.exists()).unwrap_or_default())?;
-            File::open(data)?.sync_all()?;
+            name(&draft, data)?;
         }
         if data.join(UNDER_WAY).try_exists()? { folder.remove(UNDER_WAY) } else { Ok(()) }
     };
     finish().with_context(|| format!("cannot move the data folder's files into {}", draft.display()))?;
-    for aside in list(data) {
-        tracing::error!(
-            "{} was set aside, since nothing showed that the peers' chain has its blocks. It may be the last copy of saved calls. \
-             See FolderSetAside in docs/operate/alerts.md",
-            aside.display()
-        );
-    }
+    list(data).for_each(|aside| warn_of(&aside));
     Ok(())
+}
+
+pub(crate) fn warn_of(aside: &Path) {
+    tracing::error!(
+        "{} was set aside, since nothing showed that the peers' chain has its blocks. It may be the last copy of saved calls. \
+         See FolderSetAside in docs/operate/alerts.md",
+        aside.display()
+    );
+}
+
+/// Gives a complete `draft` the next free number.
+pub(crate) fn name(draft: &Path, data: &Path) -> io::Result<()> {
+    let mut places = (1..).map(|number| data.join(format!("{PREFIX}{number}")));
+    fs::rename(draft, places.find(|place| !place.exists()).unwrap_or_default())?;
+    File::open(data)?.sync_all()
 }
 
 fn fill(draft: &Path, data: &Path, folder: &DataFolder) -> io::Result<()> {

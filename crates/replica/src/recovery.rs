@@ -5,6 +5,7 @@ pub(crate) mod begin;
 pub(crate) mod bulk_budget;
 pub(crate) mod catch_up;
 pub(crate) mod founding;
+pub(crate) mod left_behind;
 pub(crate) mod old_states;
 pub(crate) mod piece_fetcher;
 pub(crate) mod retention;

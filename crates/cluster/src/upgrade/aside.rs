@@ -53,7 +53,11 @@ fn stamps(data: &Path) -> Result<BTreeMap<OsString, (u64, SystemTime)>> {
     for entry in fs::read_dir(data)? {
         let name = entry?.file_name();
         let file = data.join(&name).metadata()?;
-        if file.is_file() && !name.to_str().is_some_and(DiskVersion::is_mark_of_stop) {
+        // Rule `start.copied`. The subnets go back to these copies together.
+        if file.is_file()
+            && name != tess_node::birth::FILE
+            && !name.to_str().is_some_and(DiskVersion::is_mark_of_stop)
+        {
             stamps.insert(name, (file.len(), file.modified()?));
         }
     }

@@ -24,7 +24,7 @@ use std::io;
 use tess_disk::Disk;
 use tess_protocol::{Height, Network, NodeId, NodeSet, SubnetId};
 
-use crate::OpenError;
+use crate::{LEFT_BEHIND, OpenError};
 
 const FOUNDING: &str = "founding";
 /// It outlasts restarts, since what a node fetches before it has joined may be the state of one peer that lags.
@@ -39,6 +39,8 @@ pub(crate) const FROM_BACKUP: &str = "from-backup";
 pub(crate) const GONE: &str = "do-not-wait-for-";
 /// It outlasts restarts as well.
 pub(crate) const PERMITTED: &str = "permitted";
+/// The folder is a copy, and so may be an old one. It outlasts restarts too.
+const COPIED: &str = "copied";
 /// It is followed by the folder's [`first_height`]. Of several, the highest counts.
 const FIRST_HEIGHT: &str = "first-height-";
 
@@ -105,6 +107,11 @@ pub fn unmark_founder(disk: &dyn Disk) -> io::Result<()> {
     remove(disk, &[FOUNDING, PERMITTED])
 }
 
+/// Rule `start.first-height`. The replica of this disk vouches for its chain only as far back as its peers do.
+pub fn mark_copied(disk: &dyn Disk) -> io::Result<()> {
+    disk.open(COPIED).map(drop)
+}
+
 /// To be called before anything is logged in place of a lost log.
 pub(crate) fn mark_log_lost(disk: &dyn Disk) -> io::Result<()> {
     disk.open(LOG_LOST).map(drop)
@@ -145,6 +152,7 @@ impl Gone {
 pub(crate) struct Start {
     pub(crate) joining: Option<Joining>,
     pub(crate) is_restored: bool,
+    pub(crate) is_left_behind: bool,
     pub(crate) gone: Gone,
     pub(crate) first_height: Option<Height>,
 }
@@ -171,16 +179,23 @@ impl Start {
             } else if is_empty {
                 disk.open(JOINING)?;
             }
-            Ok(Self { joining: Joining::find(disk)?, is_restored, gone, first_height: first_height(disk)? })
+            Ok(Self {
+                joining: Joining::find(disk)?,
+                is_restored,
+                is_left_behind: has(LEFT_BEHIND),
+                gone,
+                first_height: first_height(disk)?,
+            })
         };
         mark().map_err(OpenError::Mark)
     }
 }
 
-/// Rule `start.first-height`. It is unknown until an empty or restored disk has joined.
+/// Rule `start.first-height`. It is unknown until an empty, restored or copied disk has joined.
 fn first_height(disk: &dyn Disk) -> io::Result<Option<Height>> {
     let names = disk.list()?;
-    let is_joining = names.iter().any(|name| [JOINING, RESTORED, FROM_BACKUP].contains(&name.as_str()));
+    let is_joining =
+        names.iter().any(|name| [JOINING, RESTORED, FROM_BACKUP, COPIED].contains(&name.as_str()));
     let marked = names.iter().filter_map(|name| name.strip_prefix(FIRST_HEIGHT)?.parse().ok()).max();
     Ok((!is_joining).then_some(Height(marked.unwrap_or(0))))
 }
@@ -201,7 +216,7 @@ pub(crate) fn mark_joined(disk: &dyn Disk, executed: Height) -> io::Result<()> {
     if first_height(disk)?.is_none() {
         disk.open(&format!("{FIRST_HEIGHT}{}", executed.next()))?;
     }
-    remove(disk, &[FOUNDING, PERMITTED, JOINING, LOG_LOST, FROM_BACKUP, RESTORED])?;
+    remove(disk, &[FOUNDING, PERMITTED, JOINING, LOG_LOST, FROM_BACKUP, RESTORED, COPIED])?;
     disk.list()?.iter().filter(|name| name.starts_with(GONE)).try_for_each(|name| disk.remove(name))
 }
 

@@ -124,6 +124,15 @@ impl DiskVersion {
         number_after(STOP_PREFIX, name).is_some()
     }
 
+    pub fn is_mark_of_handover(name: &str) -> bool {
+        number_after(HANDED_PREFIX, name).is_some()
+    }
+
+    /// Whether an older release has given this one the disk, and this one has yet to discard the log.
+    pub fn is_handed_over_with_log(&self) -> bool {
+        self.is_handed_to_us() && self.older().is_some() && !self.is_fresh_restore
+    }
+
     /// Lets a release of that version discard the log. To be called only on an [`Effect::Switch`](crate::Effect::Switch).
     pub fn hand_to(disk: &dyn Disk, version: u16) -> io::Result<()> {
         disk.open(&handed_to(version)).map(drop)

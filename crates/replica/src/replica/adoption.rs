@@ -92,6 +92,10 @@ impl Replica {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.lacks_state_of = None;
+                if std::mem::take(&mut self.release.is_left_behind) {
+                    let is_restored_since_checkpoint = restored.last_fork >= Some(self.retention.durable());
+                    self.out.log(LogTask::Adopted { is_restored_since_checkpoint });
+                }
                 self.metrics.add("tess_snapshots_fetched_total", 1);
                 probe!("catch-up: a snapshot leaves a gap in the log", height > self.consensus.finalized());
                 probe!(

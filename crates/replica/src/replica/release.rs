@@ -3,7 +3,7 @@
 //! A release runs one protocol version. Before a new version, a node writes a checkpoint, and only then makes
 //! a last block. It switches to the staged release once its checkpoint is of the last block, since that
 //! release discards the log. If it cannot reach that block, it switches once f + 1 peers have, and fetches a
-//! snapshot from them. Both releases take calls meanwhile, since each refusal lengthens a client's pause.
+//! snapshot from them (`epoch.left-behind`). Both releases take calls meanwhile, since each refusal lengthens a client's pause.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub(super) struct Release {
     pub(super) takes_calls_until: Time,
     /// When it last served. One that is behind must not judge calls by its old state.
     pub(super) served_at: Time,
+    /// Rule `epoch.left-behind`. Whether the next snapshot is the first since such a switch.
+    pub(super) is_left_behind: bool,
     /// Where this replica found a new version activated.
     activated_at: Option<Height>,
     /// Whether the last block of this version is known.

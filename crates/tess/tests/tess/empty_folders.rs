@@ -232,8 +232,16 @@ async fn founders_begin_only_on_a_governors_word_for_their_present_run() {
 }
 
 /// Bug 734. The governor's folder has never seen the subnet, as if it had gone back together with the node. The ceremony was so long ago.
-fn admitting_begins_a_chain(hours_ago: u64) -> bool {
+fn admitting_begins_a_chain(hours_ago: u64, is_copy: bool) -> bool {
     let desk = dealt();
+    desk.json("keygen --operator");
+    if is_copy {
+        let copy = Command::new("sh")
+            .args(["-c", "sleep 0.1; cp -a .tess copy; rm -r .tess; mv copy .tess"])
+            .current_dir(desk.path(""))
+            .status();
+        assert!(copy.unwrap().success());
+    }
     fs::remove_file(desk.path(".tess/not-begun")).unwrap();
     let mut permit: Value = serde_json::from_slice(&fs::read(desk.path(PERMIT)).unwrap()).unwrap();
     permit["expires_at"] = (permit["expires_at"].as_u64().unwrap() - hours_ago * 3600).into();
@@ -246,7 +254,7 @@ fn admitting_begins_a_chain(hours_ago: u64) -> bool {
         std::thread::sleep(Duration::from_millis(50));
     }
 
-    let (key, wait) = (desk.json("whoami")["key"].clone(), if hours_ago == 0 { 60 } else { 4 });
+    let (key, wait) = (desk.json("whoami")["key"].clone(), if hours_ago == 0 && !is_copy { 60 } else { 4 });
     desk.run(&format!("admit 1 --name test --owner {} --timeout {wait}", key.as_str().unwrap()));
 
     cluster.status(node(0)).unwrap().metric(FOUNDING_NONCE).is_none()
@@ -254,13 +262,18 @@ fn admitting_begins_a_chain(hours_ago: u64) -> bool {
 
 #[test]
 fn admitting_a_tenant_begins_no_chain_an_hour_after_the_ceremony() {
-    assert!(!admitting_begins_a_chain(1));
+    assert!(!admitting_begins_a_chain(1, false));
+}
+
+#[test]
+fn admitting_a_tenant_begins_no_chain_from_a_folder_that_was_put_back_by_copy() {
+    assert!(!admitting_begins_a_chain(0, true));
 }
 
 #[test]
 #[should_panic(expected = "a second chain has begun")]
 fn admitting_a_tenant_begins_no_chain_within_that_hour() {
-    assert!(!admitting_begins_a_chain(0), "a second chain has begun");
+    assert!(!admitting_begins_a_chain(0, false), "a second chain has begun");
 }
 
 fn without_data_and_with_its_permit_back() -> Desk {

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
-use tess_cluster::{Fault, Options};
+use tess_cluster::{Cluster, Fault, Options};
 use tess_protocol::SubnetId;
 
 use crate::net::{TIMEOUT, node};
@@ -42,13 +42,14 @@ fn id(cell: &Value) -> String {
     format!("{}.{}.{}", cell["subnet"], cell["tenant"], cell["number"])
 }
 
-/// Bug 4003.
-#[tokio::test]
-async fn a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted() {
-    let site = auction().await;
+/// The first subnet's folder goes back to before the second has made the lot `vase`. Returns that lot's cell.
+fn put_back_by_copy(site: &Site, is_snapshot: bool) -> String {
     let (data, copy) = (site.cluster.folder().data(node(0)), site.path("copy"));
     site.suffer(&[0], Fault::Kill);
     assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    if is_snapshot {
+        tess_node::birth::record(&copy.join(tess_node::birth::FILE)).unwrap();
+    }
     site.suffer(&[0], Fault::Start);
     site.json("family lot.wasm --subnets 1");
     let first = id(&site.open_lot("vase"));
@@ -56,6 +57,51 @@ async fn a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted() {
     site.suffer(&[0], Fault::Kill);
     fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap();
     site.start_the_first_subnet();
+    first
+}
+
+/// Bug 4003.
+#[tokio::test]
+async fn a_folder_that_is_put_back_by_copy_counts_as_restored() {
+    let site = auction().await;
+    put_back_by_copy(&site, false);
+
+    site.expect("deploy lots.wasm --name more --subnet 0", 3, "its operator must first run `tess realign`");
+    // The suspicion outlasts a restart.
+    site.suffer(&[0], Fault::Kill);
+    site.start_the_first_subnet();
+    site.expect("deploy lots.wasm --name more --subnet 0", 3, "its operator must first run `tess realign`");
+    site.expect("realign 0", 0, "");
+
+    site.expect("call lots open vase", 3, "Taken");
+    site.expect("read lot/vase best", 0, "500");
+}
+
+#[tokio::test]
+async fn a_network_whose_whole_folder_is_copied_suspects_no_restore() {
+    let site = auction().await;
+    let everyone = |subnet: u16| site.cluster.network().subnets[usize::from(subnet)].everyone();
+    (0..2).for_each(|subnet| site.cluster.apply(SubnetId(subnet), everyone(subnet), Fault::Kill).unwrap());
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([".tess", "moved"].map(|it| site.path(it)))
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    let moved = Cluster::open(site.path("moved"), options()).unwrap();
+    moved.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+
+    site.json("deploy lots.wasm --name more --subnet 0 --dir moved");
+}
+
+/// Bug 4003.
+#[tokio::test]
+async fn a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted() {
+    let site = auction().await;
+    let first = put_back_by_copy(&site, true);
     let second = id(&site.open_lot("vase"));
 
     site.expect("read lot/vase best", 1, "both have that name");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -9,6 +10,7 @@ use tess_cluster::Fault;
 use tess_disk::Log;
 use tess_node::DataFolder;
 use tess_protocol::PROTOCOL_VERSION;
+use tess_protocol::api::Phase;
 
 use crate::net::{TIMEOUT, eventually, node};
 use crate::site::{Site, options};
@@ -117,4 +119,71 @@ async fn a_planned_stop_shows_in_the_log_the_status_and_a_metric() {
     assert!(status.contains("stop_at is not set on 0.0, 0.1, 0.3"), "{status}");
     assert!(fs::read_to_string(site.cluster.folder().log(node(2))).unwrap().contains(stop));
     assert_eq!(site.cluster.metrics(node(2)).unwrap()["tess_stop_at_seconds"], 4_000_000_000);
+}
+
+/// Node 0 is down. It starts on its folder as if the release before had handed that over, far from the last block.
+/// Returns where its old files go, and what its log had.
+async fn switch_from_behind(site: &Site) -> (PathBuf, BTreeMap<String, Vec<u8>>) {
+    // No peer of a later version could lead it on by blocks, so they must forget those.
+    site.expect(&format!("backup later --from {}", site.admin(1)), 0, "");
+    for index in 1..4 {
+        site.restore(&[index], "later");
+        site.suffer(&[index], Fault::Start);
+        let serves = || site.cluster.status(node(index)).ok().filter(|it| it.phase == Phase::Serving);
+        eventually("a restored peer to serve", async || serves()).await;
+    }
+    let data = site.cluster.folder().data(node(0));
+    mark_as(site, 0, PROTOCOL_VERSION - 1);
+    fs::write(data.join(format!("handed-to-{PROTOCOL_VERSION}")), "").unwrap();
+    let logs = logs_in(&data);
+    site.suffer(&[0], Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    (data.join("set-aside-1"), logs)
+}
+
+fn logs_in(folder: &Path) -> BTreeMap<String, Vec<u8>> {
+    let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let logs = names.filter(|name| name.starts_with("log-"));
+    logs.map(|name| (name.clone(), fs::read(folder.join(name)).unwrap())).collect()
+}
+
+/// Bug 4520. The lost disk's checkpoint is from before the fork, so only its log has the saved call.
+#[tokio::test]
+async fn a_lost_chains_log_is_kept_though_its_node_switches_to_the_next_release() {
+    let site = Site::with_counter(options()).await;
+    let (data, lost) = (site.cluster.folder().data(node(0)), site.path("lost"));
+    site.back_up("safe");
+    site.add(500);
+    site.suffer(&NODES, Fault::Kill);
+    fs::rename(&data, &lost).and_then(|()| fs::create_dir(&data)).unwrap();
+    // A checkpoint that has come meanwhile would show the fork by itself.
+    let files = fs::read_dir(&lost).unwrap().map(Result::unwrap);
+    files
+        .filter(|it| it.file_name().to_string_lossy().starts_with("state-"))
+        .for_each(|it| fs::remove_file(it.path()).unwrap());
+    site.restore(&NODES, "safe");
+    site.suffer(&NODES, Fault::Start);
+    site.forget_heights();
+    site.cluster.wait_ready(TIMEOUT, |_, _| {}).unwrap();
+    site.expect("realign 0", 0, "");
+    site.suffer(&[0], Fault::Kill);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(lost, &data)).unwrap();
+
+    let (aside, logs) = switch_from_behind(&site).await;
+
+    let has_warned = || fs::read_to_string(data.with_file_name("log")).unwrap().contains("was set aside");
+    eventually("a warning", async || has_warned().then_some(())).await;
+    assert!(!logs.is_empty() && logs_in(&aside) == logs);
+    assert!(aside.join(format!("protocol-{}", PROTOCOL_VERSION - 1)).exists());
+}
+
+#[tokio::test]
+async fn a_node_that_has_only_missed_an_upgrade_keeps_no_old_files() {
+    let site = Site::with_counter(options()).await;
+    site.suffer(&[0], Fault::Kill);
+    (1..5).for_each(|count| assert_eq!(site.add(1), count));
+
+    let (aside, _) = switch_from_behind(&site).await;
+
+    eventually("the old files to go", async || (!aside.exists()).then_some(())).await;
 }

@@ -47,6 +47,8 @@ impl Release {
         let mut tar = Command::new("tar");
         tar.env("XZ_OPT", "-9").args(["--owner=0", "--group=0", "--numeric-owner", "--sort=name"]);
         // The nodes' text logs name this machine's paths, machine code is only a cache, and programs are large.
+        // Rule `start.copied`. An unpacked archive stands for the very disks that it was made from.
+        tar.arg("--exclude=born");
         tar.args(["--exclude=log", "--exclude=modules", "--exclude=releases", "-cJf"])
             .arg(&file)
             .arg("-C")
