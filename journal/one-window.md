@@ -1,6 +1,6 @@
 # One window for load
 
-**Current.**
+**Current.** A flight now lasts until [a quorum has executed it](slow-machine.md).
 
 **The problem.** Seven controllers throttled the same calls, and three of them reacted to one delay. Each had been added for a case that the others missed:
 

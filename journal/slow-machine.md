@@ -66,6 +66,10 @@ On real processes, with 4 nodes on 8 cores of a crowded machine, development bui
 At 7,500 calls a second, on cores that builds had filled, version 18's single tries took 12.6 s. In memory the problem was smaller than we had thought. Version 18 met the second row at the launch's load, with holds of 650 ms,
 and at 18,000 calls a second its single tries took 2.0 s.
 
+**The final build missed in both of its runs,** at a load average of up to 213 on 32 cores. Single tries took 4.9 s on cold state, and 6.8 s in `too-much` at 18,000 calls a second.
+In the second, every node's threads queued eleven times as long as they ran, so all nine were slow, and that is not this case. We did not look into the first.
+So the 4 s are shown in the simulator and by one run of an earlier build. **No scenario has run in full, or on a quiet machine.**
+
 ## What we tried and dropped
 
 | | |
@@ -118,3 +122,8 @@ So the last signer must check the result, and we looked for a check that is chea
   That is [bug 29](bugs/bug-29-finalizing-waits-for-a-download.md). In a sale, which rewrites most of a small state, a download is no quicker than the replay: a node at 12% stalled its subnet for 10.5 s with F, and 9.9 without.
   The drill's scenario `lagging` keeps that case, and a story is expected to fail.
 - **Calls that fill a block by the dozen** still wait about 3 s. Two floors each let in their part, which together are nearly what the node can run, so a backlog drains slowly.
+
+## Does overload make a call dearer?
+
+We suspected that clients' repeats are checked and ordered several times. One subnet of 13 sealed 0.99 calls for each of a calm sale's, and 1.01 when holds took 2.3 s, so that is not the cause.
+Version 18's whole launch took 46 µs a call and half of it about 55, so in all a call gets cheaper. Only the verifiers' part rises, from 6.6 to 8.6. Reserves that check in place of late checkers would explain that, but we did not count them.
