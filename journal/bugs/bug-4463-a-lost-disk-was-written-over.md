@@ -42,3 +42,6 @@ The node still keeps the proof in its key folder, and may still execute the othe
 Both passed without the fix at first, since the simulated node stopped before its first sync. They hold the offers back for 6 s. The tester's script kept the chain in 12 tries of 12, in its three forms.
 
 **Cost.** A node that is two or more blocks behind at a handover neither votes nor serves until it has fetched them, which takes a round trip for each 128. One that needs a snapshot votes only once that has been fetched for half a second, or is complete.
+
+**What may be left,** by reading alone. A lost disk that stopped at the very last block of an epoch has no gap. If the restored chain has skipped to that epoch, its blocks follow that one, and the node logs them before it stops.
+The folder still opens, but its copies would replay those blocks on their own state.
