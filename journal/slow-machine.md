@@ -66,8 +66,8 @@ On real processes, with 4 nodes on 8 cores of a crowded machine, development bui
 At 7,500 calls a second, on cores that builds had filled, version 18's single tries took 12.6 s. In memory the problem was smaller than we had thought. Version 18 met the second row at the launch's load, with holds of 650 ms,
 and at 18,000 calls a second its single tries took 2.0 s.
 
-**The final build missed in both of its runs,** at a load average of up to 213 on 32 cores. Single tries took 4.9 s on cold state, and 6.8 s in `too-much` at 18,000 calls a second.
-In the second, every node's threads queued eleven times as long as they ran, so all nine were slow, and that is not this case. We did not look into the first.
+**The final build missed in all three of its runs,** at load averages of 80 to 213 on 32 cores. Single tries took 4.9 and 6.3 s on cold state, and 6.8 s in `too-much` at 18,000 calls a second.
+In the last, every node's threads queued eleven times as long as they ran, so all nine were slow, and that is not this case. On cold state the slow node answered half as many calls as in the table, and [stood still for seconds](#what-stands-in-the-way).
 So the 4 s are shown in the simulator and by one run of an earlier build. **No scenario has run in full, or on a quiet machine.**
 
 ## What we tried and dropped
@@ -121,6 +121,9 @@ So the last signer must check the result, and we looked for a check that is chea
 - **A node that lags when it is first needed.** While it is spare, nobody waits for it, since that would hand any liar the throttle. When f others then go, nothing is certified until it has caught up, and the calls that are already in blocks cannot be refused.
   That is [bug 29](bugs/bug-29-finalizing-waits-for-a-download.md). In a sale, which rewrites most of a small state, a download is no quicker than the replay: a node at 12% stalled its subnet for 10.5 s with F, and 9.9 without.
   The drill's scenario `lagging` keeps that case, and a story is expected to fail.
+- **A slow node that stands still.** In the run of 6.3 s, it handed no final block to execution for 2.6 s, and single blocks took it up to 2.2 s. The first looks like `flow.checkpoint` and `flow.overdraft`, with a cache of 32 MiB, which we did not confirm.
+  Such rests are in no block's time, so its stated speed is too high. The window also changes only when a block is executed, so 89 batches with 5,000 messages gathered meanwhile, and made the next long block.
+  We would next count rests in a node's speed, and have a window that is already limiting shrink while no block comes.
 - **Calls that fill a block by the dozen** still wait about 3 s. Two floors each let in their part, which together are nearly what the node can run, so a backlog drains slowly.
 
 ## Does overload make a call dearer?
