@@ -47,3 +47,19 @@ In the third, the node executed 2.6 blocks a second while the subnet made 3.1, a
 We guess that each round of pieces waited behind four blocks, which count as cheap by their gas, but took 0.4 s each.
 
 In the simulator, `a_node_that_executes_more_slowly_than_a_full_subnet_still_comes_to_serve` shows the limit, and is expected to fail. With 0.2 s added to each job of its state worker, the node is 133 heights behind after a minute.
+
+## A download was given up just before it ended
+
+**Found by** the first test above, which failed after unrelated changes of timing: on 24 Mbit/s the node served after 66 s, where 60 are allowed.
+
+**Cause.** Each download took about 4 s and gained six heights. Rule `snapshot.gains` allowed it as long as the replay alone would take, which was hardly more, though the replay had been paused for part of that time.
+So one that was a little slower was given up in its last second, no other was tried, and the slack alone had to make up 40 heights.
+
+**Fix.** The pause is allowed on top, since it cannot be won back. A useless download can so last up to 5 s longer.
+
+| Links, Mbit/s; absence | 16; 5 s | 20; 5 s | 23; 10 s | 24; 10 s | 25; 10 s |
+|---|---|---|---|---|---|
+| Before, the node served after, s | 43 | 38 | 71 | 67 | 40 |
+| Now | 43 | 40 | 50 | 56 | 40 |
+
+The fourth column is still near the test's limit. There the node begins no download after its sixth, and we did not find why.

@@ -28,9 +28,9 @@
 //!
 //! **`snapshot.gains`.** A node that has adopted a snapshot has kept the blocks after it, and a further
 //! download shares the state worker with their replay. So it gives that download up once it has taken 2 s,
-//! half the block time that it would save, and as long as the replay alone would have, as `checkpoint.when`
-//! counts it. The next snapshot must then be twice as far ahead, and at least 20 s. This lapses while blocks
-//! do not come, or f + 1 peers are stalled.
+//! half the block time that it would save, and as long as its pause and the replay alone would have, as
+//! `checkpoint.when` counts that. The next snapshot must then be twice as far ahead, and at least 20 s. This
+//! lapses while blocks do not come, or f + 1 peers are stalled.
 //!
 //! **`snapshot.which`.** Of the pins that f + 1 peers offer, a node takes the one with most sources, counting
 //! up to n - f - 1, and among those the newest. After two seconds it keeps to that pin.
@@ -238,7 +238,10 @@ impl CatchUp {
     /// ending. It is given up once it can neither halve the gap nor beat a replay that had the worker to itself.
     fn give_up_if_too_slow(&mut self, now: Time, store: &BlockStore, flow: &FlowControl) {
         let replay_gas = flow.gas_to_reach(store.executed_height().plus(self.target_heights), store);
-        let allowed = (self.target_lead / 2).max(Duration::from_nanos(replay_gas)).max(SETTLING);
+        // A pause cannot be won back, and a download that ends before the paused replay still gains.
+        let replay =
+            Duration::from_nanos(replay_gas) + self.pause.map_or(Duration::ZERO, |(_, length)| length);
+        let allowed = (self.target_lead / 2).max(replay).max(SETTLING);
         let has_blocks =
             self.fetched_in.is_some() && self.needed.is_none() && flow.starved_for(now, store) < TIMEOUT;
         if self.target.is_some()
