@@ -87,4 +87,28 @@ A conversion that lacked room looked again after 1,000 blocks, which on a short 
 **The cost.** None on a disk that is not short, but for a few sums in each block. On 1.6 states the subnet still rewrote about 100 MB a second. A bare quorum certifies nothing while one of its nodes cleans.
 A peer finds fewer pins on a short disk, and its lease can end there. After a stop for memory too, a distant subnet gets its extra gas only some blocks later.
 
-**What is left.** A disk that cannot hold the live state and one block's writes still stops its node, and so does one that cannot hold a snapshot beside the state that it replaces.
+## A returning node still stopped
+
+CI showed it once, in `a_node_returns_to_peers_whose_disks_are_short`. The story then passed again, only because other changes had shifted its timing.
+With seeds 0 to 47, the returning node stopped in four. Its disk holds three states. We printed the store's figures at each write, and found two causes.
+
+Both begin when the download changes its target. The disk then holds the node's own state and two partial tries, which share almost nothing, since the load rewrites every row.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2, 6, 19 | The download ended with under 10 MiB free, and its checkpoint left about 50 MiB dead. But the live data is estimated by the largest root, so nothing seemed to have died, and no round was due. Execution went on, and a spill of 15 MiB or more filled the disk | On a short disk, a manifest with fewer partial tries calls for a round, which execution waits for |
+| 15 | The target changed twice. Partial tries were kept up to four times the largest, whatever the room | Once less is free than three times what is pending, only the current one is kept |
+
+With the first fix alone, seed 15 still stopped the node. With both, seeds 0 to 199 pass.
+
+We did not give up earlier partial tries as soon as the disk is short. They are what lets a download converge, and most downloads that make the disk short still fit.
+
+**The tests** are the same story with seeds 2 and 15: `a_returning_node_frees_the_state_that_a_snapshot_has_replaced_before_it_executes` and `a_download_gives_up_its_earlier_targets_before_they_fill_the_disk`. Neither cause was tried on real processes.
+
+**The cost.** None on a disk that is not short. On a nearly full one, a download fetches again what only an earlier partial trie had, so under load it may not end until the load eases.
+
+## What is left
+
+The repair of a damaged state keeps all its partial tries, since one may have the last copy of a node. So it can still fill a small disk.
+
+A disk that cannot hold the live state and one block's writes still stops its node, and so does one that cannot hold a snapshot beside the state that it replaces.

@@ -146,6 +146,10 @@ impl Download {
             self.restarts += 1;
             self.attach(state);
         }
+        // Rule `disk.space`. A repair's partial tries may have the last copy of a node.
+        if state.is_nearly_out_of_room() && state.salvaged.is_none() {
+            state.partial_tries.discard_earlier(&mut state.trie);
+        }
         probe!("catch-up: a download is spilled to disk");
         state.checkpoint_partial_tries().map(Some)
     }

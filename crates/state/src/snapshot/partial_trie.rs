@@ -61,6 +61,12 @@ impl PartialTries {
         earlier.iter().map(|partial_trie| partial_trie.fetched_bytes).sum()
     }
 
+    /// Gives up all but the one that is being filled in, which keeps what it has taken from them.
+    pub(super) fn discard_earlier(&mut self, trie: &mut Trie) {
+        let earlier = self.tries.drain(..self.tries.len().saturating_sub(1));
+        earlier.for_each(|partial_trie| trie.nodes.release(partial_trie.root));
+    }
+
     /// A download that goes on after this starts again.
     pub(super) fn discard(&mut self, trie: &mut Trie) {
         std::mem::take(self).tries.into_iter().for_each(|partial_trie| trie.nodes.release(partial_trie.root));

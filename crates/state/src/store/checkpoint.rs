@@ -167,13 +167,17 @@ impl State {
     /// Carries on once a part is written.
     pub fn checkpointed(&mut self, written: Written) -> Result<Progress, Error> {
         self.collect();
+        let is_short = self.is_short_of_room();
         let store = self.store.as_mut().ok_or(Error::NoDisk)?;
         (store.writing, store.free_bytes) = (false, written.free_bytes);
         self.trie.segments.take_appends(*written.segments);
         let has_ended = written.ended.is_some();
         if let Some(ended) = written.ended {
             // No round could clean the segments that the repair has kept.
-            if store.repair.is_some() && ended.repair.is_none() {
+            let is_repaired = store.repair.is_some() && ended.repair.is_none();
+            // Rule `disk.space`. The live data is estimated by the largest root, so it does not show what the others leave behind.
+            let has_fewer_roots = ended.manifest.partial_tries.len() < store.manifest.partial_tries.len();
+            if is_repaired || (is_short && has_fewer_roots) {
                 store.cleaner.last_round = None;
             }
             (store.manifest, store.repair) = (ended.manifest, ended.repair);

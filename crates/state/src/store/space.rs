@@ -12,6 +12,9 @@
 //! Old states may take a third of the room that the last checkpoint leaves. Beyond that, leases and retained heights end, and
 //! pins go with the log that is kept for them. Beyond two thirds none is spared. An old state that does not fit is not
 //! spilled. If what is pending may not fit at all, no old state is kept, and next to no garbage.
+//!
+//! Once less is free than three times what is pending, a download keeps only the partial trie that it is filling in, unless it
+//! repairs a damaged state. On a short disk, a manifest that gives up partial tries is followed by a round of cleaning.
 
 use tess_disk::Disk;
 
@@ -95,7 +98,11 @@ impl Space {
 
     /// Whether nothing more should be changed until garbage has been freed, and what is pending has been saved.
     pub(super) fn is_short(self) -> bool {
-        !self.fits(0) || self.free_bytes.is_some_and(|free| free < 3 * self.pending_bytes)
+        !self.fits(0) || self.is_nearly_full()
+    }
+
+    fn is_nearly_full(self) -> bool {
+        self.free_bytes.is_some_and(|free| free < 3 * self.pending_bytes)
     }
 
     /// Whether writing what is pending might fill the disk, so that all room must be freed whatever that costs.
@@ -130,6 +137,10 @@ impl State {
 
     pub fn is_short_of_room(&self) -> bool {
         self.space().is_short()
+    }
+
+    pub(crate) fn is_nearly_out_of_room(&self) -> bool {
+        self.space().is_nearly_full()
     }
 
     /// Whether no write should begin, since the disk is short and the cleaner is about to relieve it.

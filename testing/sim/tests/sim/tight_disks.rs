@@ -29,9 +29,14 @@ const CELL: &str = r#"(module
 
 /// Four nodes whose disks have `percent` of the state's size.
 fn filled(percent: u64) -> (Sim, CellId) {
+    filled_from(Setup::default().seed, percent)
+}
+
+fn filled_from(seed: u64, percent: u64) -> (Sim, CellId) {
     let mut rng = fastrand::Rng::with_seed(0);
     let noise = String::from_iter((0..ROW_BYTES).map(|_| format!(r"\{:02x}", rng.u8(..))));
-    let setup = Setup { nodes: 4, real_signatures: false, memory_budget_bytes: 16 << 20, ..Setup::default() };
+    let setup =
+        Setup { seed, nodes: 4, real_signatures: false, memory_budget_bytes: 16 << 20, ..Setup::default() };
     let mut sim = Sim::new(setup);
     let cell = sim.install(0, 1, &wat::parse_str(CELL.replace("NOISE", &noise)).unwrap());
     (0..ROWS).step_by(50).for_each(|first| sim.call::<()>(cell, "write", &[first, 50, 0]));
@@ -97,7 +102,20 @@ fn the_log_of_large_calls_stops_no_node() {
 
 #[test]
 fn a_node_returns_to_peers_whose_disks_are_short() {
-    let (mut sim, cell) = filled(300);
+    a_node_returns(filled(300));
+}
+
+#[test]
+fn a_returning_node_frees_the_state_that_a_snapshot_has_replaced_before_it_executes() {
+    a_node_returns(filled_from(2, 300));
+}
+
+#[test]
+fn a_download_gives_up_its_earlier_targets_before_they_fill_the_disk() {
+    a_node_returns(filled_from(15, 300));
+}
+
+fn a_node_returns((mut sim, cell): (Sim, CellId)) {
     sim.kill([3]);
     rewrite::<3>(&mut sim, cell, 4, 30, 25 * SECOND);
 
