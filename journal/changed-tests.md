@@ -1644,3 +1644,7 @@ The story that it shares with `a_node_keeps_its_state_though_the_other_chain_has
 
 `a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted` made its second cell by putting a copy back, which no longer makes one. It now renews the copy's file `born`, as a snapshot of the disk would have it, and asserts the same. The same steps without that are a new test.
 The helper of the tests of `tess admit`'s word first runs `tess keygen --operator`, which keeps the key and adds the new file.
+
+## The drill `hostile`
+
+After the trace, the node that `lying-replica` killed is started again only once the attackers have returned, since one of them has its port ([bug 4560](bugs/bug-4560-an-impostor-kept-a-port.md)). The limits, the attacks and their times are the same. Nobody but its author has checked this change yet.

@@ -853,3 +853,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4203 | [a larger subnet never heard of a smaller one's new members](bug-4203-a-larger-subnet-was-not-told.md) |
 | 4540 | [a refund that is made by hand just as it is posted is paid twice](bug-4540-a-refund-by-hand-beside-a-post.md) (open) |
 | 4541 | [long queries fetched hundreds of rows for each that they used, and timed out together](bug-4541-long-queries-fetched-too-much.md) |
+| 4560 | [a drill's impostor still had the port when its node was started again](bug-4560-an-impostor-kept-a-port.md) |

@@ -59,6 +59,7 @@ impl<'a> Director<'a> {
         &self,
         record: &Record,
         sent: Vec<oneshot::Receiver<()>>,
+        may_repair: impl Fn() -> bool,
         others_are_done: impl Fn() -> bool,
     ) -> Result<(Vec<Applied>, Measured)> {
         let subnets = || self.pool.network().subnet_ids();
@@ -73,7 +74,7 @@ impl<'a> Director<'a> {
         let course = async {
             let ending = async {
                 tokio::select! {
-                    ended = self.play_out(record, sent, others_are_done) => ended.map(|()| vec![]),
+                    ended = self.play_out(record, sent, may_repair, others_are_done) => ended.map(|()| vec![]),
                     () = self.time_is_up() => Ok(vec!["the answers that a driver still awaited when it gave up".into()]),
                 }
             };
@@ -93,6 +94,7 @@ impl<'a> Director<'a> {
         &self,
         record: &Record,
         sent: Vec<oneshot::Receiver<()>>,
+        may_repair: impl Fn() -> bool,
         others_are_done: impl Fn() -> bool,
     ) -> Result<()> {
         let faults = if self.tends { &self.sale.script.faults[..] } else { &[] };
@@ -100,6 +102,7 @@ impl<'a> Director<'a> {
         let cold = self.sale.cluster.as_deref().filter(|_| is_cold).map(Cluster::keep_cold);
         tokio::try_join!(self.watch.follow(faults), self.trade(sent))?;
         drop(cold);
+        self.wait(u64::MAX, may_repair).await;
         self.wind_up(record, others_are_done).await?;
         ensure!(
             self.logs.iter().all(|log| !log.position().has_missed_some || log.is_empty()),

@@ -73,6 +73,9 @@ pub struct Options {
     pub start: Option<SystemTime>,
     /// How long after the trace the driver gives up, if it is not done. Without this it waits for as long as answers keep coming.
     pub ends_within: Option<Duration>,
+    /// Whether the faults that the trace leaves in place last until what plays beside it has returned, since that may hold a
+    /// stopped node's port. It is only for a sale of one part, and what plays beside it must not wait for a repair.
+    pub repairs_after_beside: bool,
     pub progress: Progress,
 }
 
@@ -96,6 +99,7 @@ impl Default for Options {
             part,
             start,
             ends_within,
+            repairs_after_beside: false,
             progress,
         }
     }
@@ -202,8 +206,9 @@ impl Sale<'_> {
                     part.count == 1 || beside.is_finished()
                 };
                 let others_are_done = || players_are_done() && parts_are_done();
+                let may_repair = || !self.options.repairs_after_beside || beside.is_finished();
                 Director::new(self, role, &notes, &ledgers, &unheard)
-                    .direct(record, sent, others_are_done)
+                    .direct(record, sent, may_repair, others_are_done)
                     .await
             });
             drop((playing, at_rest));

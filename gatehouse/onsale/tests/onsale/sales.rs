@@ -1,6 +1,8 @@
 //! Whole sales on real nodes. No wait is judged here.
 
-use std::time::Duration;
+use std::net::TcpListener;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use gatehouse_onsale::record::{Entry, Verdict};
 use gatehouse_onsale::shop::Request;
@@ -83,6 +85,35 @@ fn a_node_that_lacks_some_of_the_layout_is_waited_for() {
     strike(Fault::Start);
 
     assert_eq!(late(120), []);
+}
+
+#[test]
+fn a_killed_node_is_started_only_once_its_impostor_has_left_its_port() {
+    let out = tempfile::tempdir().unwrap();
+    let lines = r#"
+        {"at_us": 0, "fault": "kill", "subnet": 0, "nodes": [0]}
+        {"at_us": 2000000, "user": 1, "op": "topup", "amount": 7}"#;
+    let script =
+        Script::prepare(trace(World { subnets: 1, nodes: 4, ..VILLAGE }, lines), out.path()).unwrap();
+    let stage =
+        Stage::set(&script, Stage::cluster_options(&script).unwrap(), out.path(), Progress::Hidden).unwrap();
+    let address = &stage.cluster.network().subnets[0].members[0].addresses.api;
+    let impostor = |clock: sale::Clock| {
+        let (leaving, mut port) = (clock.instant(script.end_us) + Duration::from_secs(4), None);
+        while Instant::now() < leaving {
+            port = port.or_else(|| TcpListener::bind(address).ok());
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    };
+
+    stage
+        .play(&script, &sale::Options { repairs_after_beside: true, ..Default::default() }, impostor)
+        .unwrap();
+
+    let exits = Vec::from_iter(stage.cluster.unexpected_exits().iter().map(ToString::to_string));
+    assert!(exits.is_empty(), "{}", exits.concat());
+    assert_eq!(stage.cluster.running().len(), 4);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{BoxFuture, join_all, try_join_all};
 use gatehouse_onsale::Stage;
 use gatehouse_onsale::buyers::{Buyers, Setup};
-use gatehouse_onsale::sale::{Clock, Part};
+use gatehouse_onsale::sale::{self, Clock, Part};
 use gatehouse_onsale::shop::TENANT as GATEHOUSE;
 use gatehouse_onsale::trace::Cell;
 use probe::{Op, script};
@@ -171,7 +171,9 @@ pub(crate) fn run(drill: &Drill) -> Result<Figures> {
     let tls = connector(buyers.fleet().certificate_file())?;
 
     let (mut gauges, mut of_turns) = (Gauges::default(), Vec::new());
-    stage.play_with(Some(&buyers), &script, &drill.sale_options(), |clock| {
+    // The lying replica listens on a killed node's port, and may be late to leave it.
+    let options = sale::Options { repairs_after_beside: true, ..drill.sale_options() };
+    stage.play_with(Some(&buyers), &script, &options, |clock| {
         let attacker =
             Attacker { drill, stage: &stage, pool: &pool, module: &neighbour.module, gateways, tls, clock };
         std::thread::scope(|scope| {
