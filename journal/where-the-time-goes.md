@@ -185,6 +185,29 @@ With `--bots`, holds took 484 and buys 1,203, and the nodes 72 cores where the c
 
 **A typical hold takes twice the limit, and the slowest 1% take 3.9 times.** The last machine was a slower one: it lost 56% of its CPU, and had the last node of 63% of its blocks. The subnet with a double share had 57% of the slowest holds.
 
+## Version 19
+
+These are [version 19's runs on separate machines](version-19.md#on-separate-machines), on one set of VMs. That page also has the CPU by thread on one machine, which is what chose the work.
+
+| A hold's step: typical; slowest 1% | Kind | Limit | Version 18 | Version 19 | With chaos |
+|---|---|---|---|---|---|
+| the client gathers calls | waiting | 0 | 3; 3 | 3; 3 | 3; 4 |
+| until its block is made | sending 16, then waiting | 32 | 69; 154 | **63; 147** | 69; 175 |
+| the block and its batches arrive | sending | 16 | 25; 32 | 24; 36 | 24; 28 |
+| the vote is synced | disk | 0.5 | 4; 4 | 4; 5 | 4; 4 |
+| votes to notarize | sending | 16 | 20; 20 | 19; 20 | 21; 38 |
+| votes to finalize, and to confirm | sending and disk | 17 | 37; 47 | **33; 42** | 40; 53 |
+| the checkers' word, and earlier blocks | waiting | 0 | 0; 1 | 0; 1 | 0; 3 |
+| execution | computing | 0 | 10; 18 | 7; 15 | 8; 14 |
+| the header is synced, its shares travel, and the reply is checked | disk and sending | 17 | 26; 49 | 25; 42 | 27; 62 |
+| **a hold** | | **98** | 193; 329 | **178; 310** | 196; 381 |
+| **a crossing buy** | | **261** | 533; 726 | **490; 712** | 537; 857 |
+| hosts computed; waited for the disk; were denied; waited for messages, in % | | | 42; 3; 9; 46 | 34; 3; 8; 55 | 37; 3; 8; 52 |
+| a node's threads ran; in the kernel; were queued, in cores | | | 0.53; 0.11; 0.22 | 0.41; 0.09; 0.10 | 0.47; 0.10; 0.14 |
+
+In version 19's calm sale, a median block was executed by half of its nodes after 86 ms, by 90% after 90, and by all after 94. It was certified after 123, 125 and 127.
+The last machine was a slower one: it lost 24% of its CPU, took 25 µs for a message where the mean was 11, and had the last node of 55% of its blocks. The subnet with a double share had 72% of the slowest holds, and the first two seconds 21%.
+
 ## What stands in the way
 
 1. **The way into a block** is 38 ms over its limit, and 139 in the tail. A round takes 57 ms where two trips are 32, and a call that misses its block waits a whole one.
