@@ -49,7 +49,10 @@ The floors are for rounds of 150 ms. In an overloaded sale the window and the an
 2. **A round** is now [a flat profile](fewer-wake-ups.md) of about 33 writes. Only fewer broadcasts can halve it.
 3. **The state's thread** is still over twice its floor. [The trie](trie-writes.md) is half of it, and [no row could be removed](fewer-steps.md) without a migration.
 4. **The whole launch** needs about 32 µs, and its driver takes over four cores. An eighth of the machine is idle while the hot subnet is behind, and we have not found why.
-5. **A slow fifth machine** is [mended in the simulator](slow-machine.md), and not shown on real processes.
+5. **A slow fifth machine** [no longer holds accepted calls](slow-machine.md), but the excess still waits. At c8062712 on a quiet machine, `drill slow-machine --scenario cold --nodes 4 --shrinkage 64 --rate 4500 --seconds 15` passed in its one run.
+   A call took at most 1.98 s from its first block, and a single try 2.55 s, while 2,407 of 4,500 calls a second were answered. Holds took 7.3 s, and one of two catch-ups was late, at 10.9 s. It has missed on overloaded machines, and has not run quietly with 13 nodes.
+
+On that machine `cargo xtask peers` then gave 53,816 calls a second against etcd's 8,723, in one run. That is 6.17 times, where version 17 had 4.8 on another VM. The search finds each rate only to within a tenth.
 
 ## On separate machines
 
