@@ -1648,3 +1648,13 @@ The helper of the tests of `tess admit`'s word first runs `tess keygen --operato
 ## The drill `hostile`
 
 After the trace, the node that `lying-replica` killed is started again only once the attackers have returned, since one of them has its port ([bug 4560](bugs/bug-4560-an-impostor-kept-a-port.md)). The limits, the attacks and their times are the same. Nobody but its author has checked this change yet.
+
+## A second reader of version 19's changes
+
+A reader who wrote none of them went through the 20 changed tests and helpers, and ran none. Three cover less than before, and are still to be restored. So two workloads did change, though this page says that none did.
+
+- Bug 4015's three tests in `bridge/payments.rs` now use an imported shop, so a shop that never moved is not covered there.
+- `bridge/large_modules.rs` sets `is_new` after the move too, so it no longer shows that a moved outbox is served unasked.
+- `restore-notice.test.ts` has lost its case of one second between the blocks.
+
+The others are as strict. The random workloads of `section/main.rs`, `avx2/tests.rs` and `zip215.rs` changed too, with no looser assertion.
