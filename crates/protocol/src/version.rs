@@ -6,4 +6,4 @@
 ///
 /// Tests replay a recording of this version, and fail if it no longer holds. `cargo xtask raise-version` then raises
 /// this number and records again.
-pub const PROTOCOL_VERSION: u16 = 19;
+pub const PROTOCOL_VERSION: u16 = 20;
