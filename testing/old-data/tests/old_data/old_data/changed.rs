@@ -122,6 +122,16 @@ async fn a_backup_of_version_18_restores_a_subnet_whose_member_was_replaced() {
 }
 
 #[tokio::test]
+async fn a_network_that_version_19_changed_and_stopped_finishes_what_was_half_done() {
+    take_over(19).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_version_19_restores_a_subnet_whose_member_was_replaced() {
+    restore(19).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_16_changed_and_stopped_finishes_what_was_half_done() {
     take_over(16).await;
 }

@@ -18,7 +18,7 @@ use crate::unpacked::{TIMEOUT, Unpacked};
 
 /// Names a folder of real older programs, each as `tess-protocol-N`, to run instead of their recordings.
 const OLD_RELEASES: &str = "TESS_OLD_RELEASES";
-const LAST_RECORDED: u16 = 18;
+const LAST_RECORDED: u16 = 19;
 
 /// Unpacks an archive, and takes the manual's step for it. The older program is too large to keep, so a script stands in for it. Asked
 /// to run a node to a stop, that leaves the folder which the real one left. `live.rs` has real nodes stop.
@@ -102,6 +102,16 @@ async fn tess_up_resumes_a_killed_folder_of_version_18_with_every_saved_call() {
 #[tokio::test]
 async fn tess_up_resumes_a_folder_of_version_18_with_every_saved_call() {
     resume(&with_older_program("local", 18)).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_killed_folder_of_version_19_with_every_saved_call() {
+    resume(&with_older_program("killed", 19)).await;
+}
+
+#[tokio::test]
+async fn tess_up_resumes_a_folder_of_version_19_with_every_saved_call() {
+    resume(&with_older_program("local", 19)).await;
 }
 
 #[tokio::test]

@@ -58,6 +58,11 @@ async fn an_export_and_a_bridge_of_version_18_keep_every_answer_and_charge_nobod
 }
 
 #[tokio::test]
+async fn an_export_and_a_bridge_of_version_19_keep_every_answer_and_charge_nobody_twice() {
+    import(19, &[]).await;
+}
+
+#[tokio::test]
 async fn an_export_and_a_bridge_of_version_16_keep_every_answer_and_charge_nobody_twice() {
     import(16, &[]).await;
 }

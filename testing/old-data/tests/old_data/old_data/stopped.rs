@@ -253,6 +253,16 @@ async fn backups_of_version_18_restore_every_row_and_message() {
 }
 
 #[tokio::test]
+async fn a_network_that_version_19_stopped_goes_on_with_every_row_and_message() {
+    take_over(19).await;
+}
+
+#[tokio::test]
+async fn backups_of_version_19_restore_every_row_and_message() {
+    restore(19).await;
+}
+
+#[tokio::test]
 async fn a_network_that_version_16_stopped_goes_on_with_every_row_and_message() {
     take_over(16).await;
 }
