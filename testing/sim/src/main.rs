@@ -63,6 +63,8 @@ struct Options {
 
 /// The longest that liars may make the 99th percentile of calls wait.
 const P99_MAX: Duration = Duration::from_millis(600);
+/// A search that is stopped shows only what it has printed by then.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 fn main() -> ExitCode {
     let Options {
@@ -105,6 +107,7 @@ fn main() -> ExitCode {
     mode.extend(liars.map(|liars| format!(" --liars {liars}")));
 
     let (start, mut passed, mut failed) = (Instant::now(), Vec::new(), 0);
+    let mut progress_at = start;
     let report = |(seed, result)| {
         match result {
             Ok(trial) => passed.push((seed, trial)),
@@ -113,6 +116,13 @@ fn main() -> ExitCode {
                 println!("seed {seed} failed. {message:.3000}");
                 println!("replay: cargo xtask sim --seeds 1 --first-seed {seed}{mode} --trace info\n");
             }
+        }
+        if Instant::now() >= progress_at {
+            progress_at = Instant::now() + PROGRESS_INTERVAL;
+            let (passed, elapsed) = (passed.len(), start.elapsed());
+            println!(
+                "so far: {passed} passed, {failed} failed, in {elapsed:.0?}; the latest was seed {seed}"
+            );
         }
         ControlFlow::Continue(())
     };

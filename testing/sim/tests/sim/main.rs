@@ -9,6 +9,7 @@ mod busy_returns;
 mod certificates;
 mod clocks;
 mod cold_states;
+mod command;
 mod controls;
 mod counts;
 mod deep_paths;
