@@ -854,3 +854,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4540 | [a refund that is made by hand just as it is posted is paid twice](bug-4540-a-refund-by-hand-beside-a-post.md) (open) |
 | 4541 | [long queries fetched hundreds of rows for each that they used, and timed out together](bug-4541-long-queries-fetched-too-much.md) |
 | 4560 | [a drill's impostor still had the port when its node was started again](bug-4560-an-impostor-kept-a-port.md) |
+| 4620 | [a restore that lost only a refused call hung a bridge](bug-4620-a-lost-refusal-hung-a-bridge.md) |
+| 4720 | [after a restore, a bridge's calls waited a whole timeout](bug-4720-calls-waited-a-timeout-behind-lost-nonces.md) |

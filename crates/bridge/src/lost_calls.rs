@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,8 @@ use super::config::Config;
 use super::identity::Identity;
 use super::store::{KeptCall, OpenCall, Store};
 
+/// How long a call waits before its cell is looked at for lost calls, and between two such looks.
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(3);
 const READS_AT_ONCE: usize = 256;
 const RENUMBERED: &str = "A call can run only under the number that it was signed for. Deploy the lost cells in their first order, \
     after another restore if need be, and start the bridge with `--lost-calls resend`. Or give the calls up with `--lost-calls discard`";
@@ -40,6 +43,10 @@ pub(super) struct LostCalls {
     acknowledgements: Vec<(String, String)>,
     /// The cells that have been shown to lack no other call.
     whole: RefCell<HashSet<CellId>>,
+    /// The cells whose lost nonces the pool may fill, until a verdict shows that it has.
+    released: RefCell<HashSet<CellId>>,
+    /// When a waiting call last began a look at each cell.
+    looks: RefCell<HashMap<CellId, Instant>>,
     /// The numbers under which each named cell has had calls kept.
     numbers: RefCell<HashMap<Identity, Vec<CellId>>>,
 }
@@ -52,6 +59,8 @@ impl LostCalls {
             keeps_calls: config.keep_calls,
             acknowledgements,
             whole: RefCell::default(),
+            released: RefCell::default(),
+            looks: RefCell::default(),
             numbers: RefCell::default(),
         };
         for cell in store.cells_with_kept_calls()? {
@@ -68,9 +77,26 @@ impl LostCalls {
         self.note_number(kept.call.cell(), kept.identity.as_ref());
     }
 
+    /// Another restore may lose calls that the last one has spared.
+    pub(super) fn note_verdict(&self, session: &Session, cell: CellId) {
+        if self.released.borrow_mut().remove(&cell) {
+            session.client.leave_lost_nonces(cell, true);
+        }
+    }
+
     /// For a call that is lost already.
     pub(super) fn look_again(&self) {
         self.whole.take();
+    }
+
+    /// Whether a waiting call is to [look](Self::look) now. Thousands may wait for one cell, and one look serves them all.
+    pub(super) fn claim_look(&self, cell: CellId) -> bool {
+        let mut looks = self.looks.borrow_mut();
+        let is_due = looks.get(&cell).is_none_or(|it| it.elapsed() >= LOOK_INTERVAL);
+        if is_due {
+            looks.insert(cell, Instant::now());
+        }
+        is_due
     }
 
     fn note_number(&self, cell: CellId, identity: Option<&Identity>) {
@@ -139,6 +165,7 @@ impl LostCalls {
             }
         }
         if next.is_some() {
+            self.released.borrow_mut().insert(cell);
             session.client.leave_lost_nonces(cell, false);
         }
         self.whole.borrow_mut().insert(cell);
@@ -146,16 +173,19 @@ impl LostCalls {
     }
 }
 
-/// The cell's next nonce, if a kept call has that or a later one.
+/// The cell's next nonce, if that has been used before. Refused calls and fillers are not kept, so only the client knows of theirs.
 async fn first_lost(session: &Session, store: &Store, cell: CellId) -> Result<Option<Nonce>> {
-    let is_kept_from = |next| anyhow::Ok(store.kept_calls(cell, next)?.next().is_some());
-    if !is_kept_from(Nonce(0))? || !next_nonce(session, cell).await?.map_or(Ok(false), is_kept_from)? {
+    // Calls may end meanwhile, so this is fixed first. A state that is read after a call's verdict has its nonce.
+    let past_kept =
+        store.kept_calls(cell, Nonce(0))?.next_back().transpose()?.map(|it| it.call.nonce().next());
+    let end = session.client.left_nonces(cell).max(past_kept.unwrap_or_default());
+    let read = async || anyhow::Ok(next_nonce(session, cell).await?.filter(|next| *next < end));
+    if end == Nonce(0) || read().await?.is_none() {
         return Ok(None);
     }
-    // That state may only have been old, and more calls may reply meanwhile. A state that is read after one's verdict has its nonce.
-    let newest = store.kept_calls(cell, Nonce(0))?.next_back().transpose()?.map(|it| it.call.nonce());
+    // That state may only have been old.
     session.catch_up(cell.subnet).await?;
-    Ok(next_nonce(session, cell).await?.filter(|next| Some(*next) <= newest))
+    read().await
 }
 
 /// `None` if the cell does not exist, as when it has been deleted, or has yet to be deployed again.

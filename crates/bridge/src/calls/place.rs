@@ -8,12 +8,13 @@ use hyper::StatusCode;
 use tess_client::{Error, Receipt};
 use tess_protocol::{CellId, Failure, SignedCall, Verdict};
 use tess_session::outcomes::{self, Method};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{AnswerSender, Calls};
 use crate::addressees::Check;
 use crate::answer::Answer;
 use crate::identity::Identity;
+use crate::lost_calls::LOOK_INTERVAL;
 use crate::request::CallRequest;
 use crate::rooms::Room;
 use crate::store::OpenCall;
@@ -129,7 +130,7 @@ impl Place {
         let mut idle_at = None;
         let receipt = loop {
             let is_verdict_due = idle_at.is_some_and(|it: Instant| it.elapsed() > REPLICA_LAG_MAX);
-            let error = match sent.await {
+            let error = match self.ending(open, sent).await {
                 Ok(receipt) => break receipt,
                 Err(error) => error,
             };
@@ -191,9 +192,36 @@ impl Place {
         Some((Answer::new(status, &json), Some(receipt.verdict)))
     }
 
+    /// A call that waits may be behind nonces that a restore has lost, which the pool fills only once the bridge has looked at them.
+    async fn ending(
+        &self,
+        open: &OpenCall,
+        mut sent: tess_client::Answer<Receipt>,
+    ) -> Result<Receipt, Error> {
+        if let Ok(ending) = timeout(LOOK_INTERVAL, &mut sent).await {
+            return ending;
+        }
+        let (Calls { session, addressees, lost, store, .. }, cell) = (&*self.calls, open.call.cell());
+        let keep_looking = async {
+            loop {
+                if lost.claim_look(cell) && addressees.has_changed(session, open).await.is_ok_and(|it| !it) {
+                    _ = lost.look(session, store, cell, open.identity.as_ref()).await;
+                }
+                sleep(LOOK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            ending = sent => ending,
+            never = Box::pin(keep_looking) => never,
+        }
+    }
+
     /// Returns whether the request has ended with the call.
     async fn end(&self, mut open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
         let call = &open.call.clone();
+        if verdict.is_some() {
+            self.calls.lost.note_verdict(&self.calls.session, call.cell());
+        }
         // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
         if verdict == Some(Verdict::Failed(Failure::other_types())) {
             self.await_store(call, self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)))

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::mpsc;
+use std::time::Instant;
 
 use tess_crypto::Hash;
 use tess_protocol::encode;
@@ -349,14 +350,36 @@ async fn an_entry_whose_acknowledgement_a_restore_has_lost_is_posted_again() {
     shop.site.restore(&[0], "safe");
     shop.site.suffer(&[0], Fault::Start);
 
-    let mut orders = BTreeSet::new();
-    while orders.len() < ORDERS {
-        // An acknowledged entry is left alone for a minute.
-        let post = hook.0.recv_timeout(TIMEOUT + Duration::from_secs(60));
-        let post = post.unwrap_or_else(|_| panic!("only {} were posted again", orders.len()));
-        orders.insert(post.value["order"].as_u64());
-        post.answer(200);
+    // An acknowledged entry is left alone for a minute.
+    let (mut orders, deadline) = (BTreeSet::new(), Instant::now() + TIMEOUT + Duration::from_secs(60));
+    // If the last acknowledgement was still open, the bridge sends that again in place of a post.
+    while orders.len() < ORDERS - 1 || shop.read("shop/charges") != json!([]) {
+        assert!(Instant::now() < deadline, "the outbox is not empty, and {} were posted again", orders.len());
+        if let Ok(post) = hook.0.recv_timeout(Duration::from_millis(200)) {
+            orders.insert(post.value["order"].as_u64());
+            post.answer(200);
+        }
     }
+}
+
+/// Bug 4720. The bridge's timeout outlasts the test.
+#[tokio::test]
+async fn acknowledgements_behind_lost_ones_do_not_wait_for_the_timeout() {
+    let shop = Shop::new(1).await;
+    let hook = Hook::of(&shop);
+    let _bridge = shop.bridge_with(" --timeout 600");
+    shop.place("ann");
+    let post = hook.next();
+    shop.site.back_up("safe");
+    post.answer(200);
+    shop.settle().await;
+    // Unless a scan has shown the entry gone, its next post takes a minute.
+    thread::sleep(Duration::from_secs(1));
+
+    shop.site.restore(&[0], "safe");
+    shop.site.suffer(&[0], Fault::Start);
+
+    hook.next().answer(200);
     shop.settle().await;
 }
 

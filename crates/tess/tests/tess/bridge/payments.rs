@@ -31,6 +31,17 @@ impl Shop {
         assert!(status == 503 && held["error"].as_str().unwrap().contains("--lost-calls"), "{status} {held}");
     }
 
+    async fn place_until_held(&self) {
+        let mut tries = 0..;
+        let is_held = async || {
+            let (status, answer) =
+                self.call("shop/place", &format!("{:?}", tries.next()), r#"["nobody", 13]"#);
+            assert_ne!(status, 200);
+            answer["error"].as_str()?.find("--lost-calls")
+        };
+        eventually("the bridge to notice", is_held).await;
+    }
+
     pub(super) async fn order_of(&self, customer: &str) -> Value {
         self.repeat_until(200, "shop/place", customer, &json!([customer, 500]).to_string()).await["value"]
             .take()
@@ -138,18 +149,33 @@ async fn a_bridge_that_ran_through_the_restore_leaves_the_lost_nonces_unused() {
 
     shop.restore_from("safe");
 
-    let mut tries = 0..;
-    let is_held = async || {
-        let (status, answer) = shop.call("shop/place", &format!("{:?}", tries.next()), r#"["nobody", 13]"#);
-        assert_ne!(status, 200);
-        answer["error"].as_str()?.find("--lost-calls")
-    };
-    eventually("the bridge to notice", is_held).await;
+    shop.place_until_held().await;
     drop(bridge);
     let _bridge = shop.bridge_with(" --lost-calls resend");
     assert_eq!(shop.order_of("ann").await, 1);
     shop.settle().await;
     assert_eq!(shop.provider.charges.lock().unwrap().len(), 1);
+}
+
+/// Bug 4620. The second restore loses an order, whose nonce must then be left alone again.
+#[tokio::test]
+async fn a_bridge_that_ran_through_the_restore_goes_on_if_only_a_refusal_was_lost() {
+    let shop = Shop::new(1).await;
+    let _bridge = shop.bridge_with(" --timeout 4");
+    let check_out = async |status, key, pence: u64| {
+        shop.repeat_until(status, "shop/check_out", key, &json!(["ann", "basket", pence]).to_string()).await
+    };
+    shop.site.back_up("empty");
+    check_out(200, "first", 500).await;
+    shop.settle().await;
+    shop.site.back_up("paid");
+    check_out(409, "lost", 600).await;
+
+    shop.restore_from("paid");
+    check_out(409, "later", 700).await;
+
+    shop.restore_from("empty");
+    shop.place_until_held().await;
 }
 
 /// Bug 4281.
