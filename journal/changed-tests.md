@@ -1651,10 +1651,17 @@ After the trace, the node that `lying-replica` killed is started again only once
 
 ## A second reader of version 19's changes
 
-A reader who wrote none of them went through the 20 changed tests and helpers, and ran none. Three cover less than before, and are still to be restored. So two workloads did change, though this page says that none did.
+A reader who wrote none of them went through the 20 changed tests and helpers, and ran none. Three covered less than before. So two workloads did change, though this page says that none did. Each has been restored, and passed with no change to the product.
 
-- Bug 4015's three tests in `bridge/payments.rs` now use an imported shop, so a shop that never moved is not covered there.
-- `bridge/large_modules.rs` sets `is_new` after the move too, so it no longer shows that a moved outbox is served unasked.
-- `restore-notice.test.ts` has lost its case of one second between the blocks.
+| What was lost | What covers it now |
+|---|---|
+| Bug 4015's three tests in `bridge/payments.rs` use an imported shop, and so no shop that never moved. With another key, that shop is held for having moved, and not for an older bridge | `the_outbox_of_a_cell_of_version_17_is_held_unless_that_version_has_served_it` has all three cases, on a cell in version 17's recorded folder. It also checks the hold's reason |
+| `bridge/large_modules.rs` set `is_new` after the move too | It no longer does. The entry is posted before the move, and must be posted unasked after it, under the same key |
+| `restore-notice.test.ts` lost its case of one second between the blocks | "a page is told of a restore whose pause only the nodes' clocks show" |
 
 The others are as strict. The random workloads of `section/main.rs`, `avx2/tests.rs` and `zip215.rs` changed too, with no looser assertion.
+
+## Beside bug 4720
+
+By reading, `an_entry_whose_acknowledgement_a_restore_has_lost_is_posted_again` had a second race. If the last acknowledgement is still open when the node stops, the bridge rightly sends that call again, and never posts its entry. The test would then wait in vain for the 24th post.
+It now demands 23 posts and an empty outbox, all within the 150 s that it gave to each post. Bug 2220 leaves an entry in the outbox, so that still fails it. Nobody but its author has checked this change.

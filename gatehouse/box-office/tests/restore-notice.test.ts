@@ -17,10 +17,10 @@ function listOf(...pair: number[]): Uint8Array {
   return new Uint8Array(row);
 }
 
-/** The page hears of one block, and a minute later of another, which is dated `laterUs` after it. */
+/** The page hears of one block, and then of another. It is dated `laterUs` after it, and comes `deviceMs` later by the device's clock. */
 async function isTold(
   t: TestContext,
-  laterUs: number,
+  [laterUs, deviceMs]: [number, number],
   ...states: { gaps?: Uint8Array; forks?: Uint8Array; suspicion?: Uint8Array }[]
 ): Promise<boolean> {
   const items = new Map<string, string>();
@@ -37,28 +37,34 @@ async function isTold(
 
   watchForRestores(session as unknown as Session, () => heard);
   await wait(1_000);
-  await wait(60_000);
+  await wait(deviceMs - 1_000);
   Object.assign(heard, { timeUs: LOST_US + laterUs, height: 2 * LOST_HEIGHT });
   for (state of states) await wait(1_000);
   return restoreCount() > 0;
 }
 
 // Bug 4056.
-test("a page is told of a restore whose pause the clocks show", async (t) => {
-  assert(await isTold(t, 6_000_000, { gaps: listOf(LOST_US - 60_000_000, LOST_US + 6_000_000) }));
-});
+for (const [clocks, deviceMs] of [
+  ["the clocks show", 61_000],
+  ["only the nodes' clocks show", 1_000],
+] as const)
+  test(`a page is told of a restore whose pause ${clocks}`, async (t) => {
+    assert(
+      await isTold(t, [6_000_000, deviceMs], { gaps: listOf(LOST_US - 60_000_000, LOST_US + 6_000_000) }),
+    );
+  });
 
 test("and of one whose pause slow clocks hide, once the subnet is sure of it", async (t) => {
   const forks = listOf(LOST_HEIGHT - 90, LOST_HEIGHT + 1);
-  assert(await isTold(t, 4_000_000, { suspicion: Uint8Array.of(0) }, { forks }));
+  assert(await isTold(t, [4_000_000, 61_000], { suspicion: Uint8Array.of(0) }, { forks }));
 });
 
 test("and of one that has lost only what the page did after its last block", async (t) => {
   const [gaps, forks] = [listOf(LOST_US + 1, LOST_US + 60_000_000), listOf(LOST_HEIGHT + 2, LOST_HEIGHT + 2)];
-  assert(await isTold(t, 60_000_000, { gaps, forks }));
+  assert(await isTold(t, [60_000_000, 61_000], { gaps, forks }));
 });
 
 test("but not of a mere outage, nor of a restore from before its last block", async (t) => {
   const [gaps, forks] = [listOf(LOST_US, LOST_US + 60_000_000), listOf(LOST_HEIGHT, LOST_HEIGHT)];
-  assert(!(await isTold(t, 60_000_000, { gaps, forks })));
+  assert(!(await isTold(t, [60_000_000, 61_000], { gaps, forks })));
 });

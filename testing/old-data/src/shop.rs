@@ -26,10 +26,20 @@ pub struct Shop {
 impl Shop {
     /// The provider answers 503 for every order after `last_paid`.
     pub fn open(tess: &Operators, flags: &[&str], last_paid: u64) -> Result<Self> {
+        Self::open_for(["shop", "charges", "charged"], tess, flags, last_paid)
+    }
+
+    /// The same for any cell, outbox and acknowledging method.
+    pub fn open_for(
+        [cell, outbox, method]: [&str; 3],
+        tess: &Operators,
+        flags: &[&str],
+        last_paid: u64,
+    ) -> Result<Self> {
         let host = private_host()?;
         let (provider, address) = (TcpListener::bind((&*host, 0))?, format!("{host}:7300"));
         let settings = format!(
-            "listen = '{address}'\n[[outbox]]\ncell = 'shop'\nname = 'charges'\nacknowledge = 'charged'\nurl = 'http://{}/'\n",
+            "listen = '{address}'\n[[outbox]]\ncell = '{cell}'\nname = '{outbox}'\nacknowledge = '{method}'\nurl = 'http://{}/'\n",
             provider.local_addr()?
         );
         fs::write(tess.root.join("bridge.toml"), settings)?;

@@ -3,6 +3,7 @@ mod old_data {
     mod live;
     mod local;
     mod moved;
+    mod outboxes;
     mod stopped;
     mod upgrades;
 }

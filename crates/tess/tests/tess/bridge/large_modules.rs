@@ -1,5 +1,6 @@
 //! A cell of over 1 MiB of code, on real processes.
 
+use super::outboxes::Hook;
 use super::*;
 
 const FUNCTIONS: usize = 2_400;
@@ -24,7 +25,6 @@ fn build(site: &Site, release: u64) {
 
 /// What the query gives through the bridge, which must be what it gives as a call.
 fn release_of(shop: &Shop) -> u64 {
-    let _bridge = shop.bridge();
     let (status, answer) = shop.post("/query", json!({ "cell": "shop", "method": "mixed", "args": [5] }));
     assert_eq!((status, &answer["value"]), (200, &shop.site.json("call shop mixed 5")["value"]));
     answer["value"][0].as_u64().unwrap()
@@ -50,13 +50,19 @@ async fn it_is_deployed_by_a_command_and_by_an_order_and_outlasts_a_restore_and_
     site.restore(&[0], "safe");
     site.suffer(&[0], Fault::Start);
     site.forget_heights();
+    let hook = Hook::of(&shop);
     shop.say_the_outbox_is_new();
+    let bridge = shop.bridge();
+    let first = hook.next();
     assert_eq!(release_of(&shop), 1);
+    drop(bridge);
 
     let shop = shop.moved().await;
-    shop.say_the_outbox_is_new();
+    // These settings are new, and lack `is_new`.
+    let (hook, _bridge) = (Hook::of(&shop), shop.bridge());
     assert_eq!(release_of(&shop), 1);
-    let _bridge = shop.bridge();
+    let again = hook.next();
+    assert_eq!(header_in(&again.head, "idempotency-key"), header_in(&first.head, "idempotency-key"));
+    again.answer(200);
     shop.settle().await;
-    assert_eq!(shop.provider.charges.lock().unwrap().len(), 1);
 }
