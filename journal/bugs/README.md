@@ -850,6 +850,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) |
 | 4463 | [the last copy of a lost chain was written over after a handover](bug-4463-a-lost-disk-was-written-over.md) |
 | 4520 | [an upgrade discarded the log of a lost chain's disk](bug-4520-an-upgrade-discarded-a-lost-log.md) |
+| 4641 to 4645, 4647 | [what became of a log that an upgrade had discarded](bug-4642-an-upgrade-discarded-a-survivors-calls.md) |
 | 4203 | [a larger subnet never heard of a smaller one's new members](bug-4203-a-larger-subnet-was-not-told.md) |
 | 4540 | [a refund that is made by hand just as it is posted is paid twice](bug-4540-a-refund-by-hand-beside-a-post.md) (open) |
 | 4541 | [long queries fetched hundreds of rows for each that they used, and timed out together](bug-4541-long-queries-fetched-too-much.md) |

@@ -20,4 +20,6 @@ Every node keeps them at first, since only the opened state says whether its che
 
 **Cost.** A switch makes a link for each file, and copies the manifests. On a file system without hard links it copies the whole folder. Two new marks, `left-behind` and `lost-nothing`.
 
-**What is left.** The node goes on in the other chain, and only the alert tells of the old one. A restore under a release before version 18, or a second founding, is in no state's record, so the files then go as before.
+**What is left.** The node goes on in the other chain, and only the alert tells of the old one.
+
+A tester then broke this fix in five ways, and [the option that we had rejected](bug-4642-an-upgrade-discarded-a-survivors-calls.md) replaced it.

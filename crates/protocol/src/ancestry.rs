@@ -118,11 +118,6 @@ impl Ancestry {
         self.incarnations.iter().filter_map(|(maker, all)| Some((*maker, *all.last()?)))
     }
 
-    /// The highest height at which the chain may have been restored.
-    pub fn last_fork(&self) -> Option<Height> {
-        self.forks.iter().map(|fork| fork.highest).max()
-    }
-
     /// Whether the chain surely lacks this block, which must be no higher than the state.
     pub fn lacks(&self, block: &Block) -> bool {
         self.gaps.contains(block.time)

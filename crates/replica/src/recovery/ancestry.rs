@@ -107,7 +107,7 @@ impl AncestryCheck {
         if peers(Presence::Absent).len() > faults {
             out.halt(format!(
                 "its peers {:?} are on another chain, which lacks this node's final block at height {}. The subnet has been restored \
-                 or founded again. This data folder is intact, and may be the last copy of saved calls. See \"Two chains\" in docs/operate/repairs.md",
+                 or founded again. This data folder may hold the last copy of saved calls. See \"Two chains\" in docs/operate/repairs.md",
                 peers(Presence::Absent),
                 tip.height
             ));

@@ -24,7 +24,8 @@ use std::io;
 use tess_disk::Disk;
 use tess_protocol::{Height, Network, NodeId, NodeSet, SubnetId};
 
-use crate::{LEFT_BEHIND, OpenError};
+use crate::OpenError;
+use crate::recovery::left_behind::LeftBehind;
 
 const FOUNDING: &str = "founding";
 /// It outlasts restarts, since what a node fetches before it has joined may be the state of one peer that lags.
@@ -152,7 +153,7 @@ impl Gone {
 pub(crate) struct Start {
     pub(crate) joining: Option<Joining>,
     pub(crate) is_restored: bool,
-    pub(crate) is_left_behind: bool,
+    pub(crate) left_behind: Option<LeftBehind>,
     pub(crate) gone: Gone,
     pub(crate) first_height: Option<Height>,
 }
@@ -167,7 +168,11 @@ impl Start {
     ) -> Result<Self, OpenError> {
         let names = disk.list().map_err(OpenError::Mark)?;
         let has = |mark| names.iter().any(|name| name == mark);
-        let is_restored = has(RESTORED) || has(FROM_BACKUP);
+        let (is_restored, left_behind) =
+            (is_from_backup(&names), LeftBehind::find(disk).map_err(OpenError::Mark)?);
+        if is_restored && left_behind.is_some() {
+            return Err(OpenError::LeftBehind);
+        }
         let gone = if is_restored { Gone::find(&names, network, me)? } else { Gone::default() };
         let mark = || {
             if is_restored {
@@ -182,13 +187,18 @@ impl Start {
             Ok(Self {
                 joining: Joining::find(disk)?,
                 is_restored,
-                is_left_behind: has(LEFT_BEHIND),
+                left_behind,
                 gone,
                 first_height: first_height(disk)?,
             })
         };
         mark().map_err(OpenError::Mark)
     }
+}
+
+/// Whether a disk with files of these names has been restored, and has yet to join.
+pub(crate) fn is_from_backup(names: &[String]) -> bool {
+    names.iter().any(|name| name == RESTORED || name == FROM_BACKUP)
 }
 
 /// Rule `start.first-height`. It is unknown until an empty, restored or copied disk has joined.

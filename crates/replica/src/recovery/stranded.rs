@@ -20,8 +20,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_consensus::Chain;
-use tess_protocol::{Header, NodeIndex, NodeSet, Subnet, Time};
+use tess_consensus::{Chain, Record, Step};
+use tess_protocol::{Block, Header, NodeIndex, NodeSet, Subnet, Time};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -123,6 +123,17 @@ impl Stranded {
         self.agreed_since = is_agreed.then(|| self.agreed_since.unwrap_or(now));
         self.agreed_since.is_some_and(|since| now.since(since) >= SETTLING)
     }
+}
+
+/// The newest block that these records of a subnet with so many `nodes` prove final, with that proof.
+pub(crate) fn newest_final(records: &[Record], nodes: usize) -> Option<Chain> {
+    let chains =
+        || records.iter().filter_map(|it| if let Record::Adopted(it) = it { Some(it) } else { None });
+    let proofs = chains().map(|chain| &chain.quorum).filter(|it| it.settles(nodes).step == Step::Confirm);
+    let quorum = proofs.max_by_key(|it| it.ballot.height)?.clone();
+    let is_proven = |it: &&Block| it.height == quorum.ballot.height && it.hash() == quorum.ballot.block;
+    let block = chains().flat_map(|chain| &chain.blocks).find(is_proven)?;
+    Some(Chain { blocks: vec![block.clone()], quorum })
 }
 
 #[cfg(test)]

@@ -57,6 +57,7 @@ pub struct DiskVersion {
     stop_at: Option<Time>,
     handed_to: Option<u64>,
     is_fresh_restore: bool,
+    is_upgrading: bool,
 }
 
 impl DiskVersion {
@@ -77,6 +78,7 @@ impl DiskVersion {
             stop_at: number(STOP_PREFIX).map(Time),
             handed_to,
             is_fresh_restore: !has_log && (has(RESTORED) || is_bare_state),
+            is_upgrading: has(UPGRADING),
         })
     }
 
@@ -128,9 +130,9 @@ impl DiskVersion {
         number_after(HANDED_PREFIX, name).is_some()
     }
 
-    /// Whether an older release has given this one the disk, and this one has yet to discard the log.
+    /// Whether an older release has given this one the disk, and this one has not begun to discard the log.
     pub fn is_handed_over_with_log(&self) -> bool {
-        self.is_handed_to_us() && self.older().is_some() && !self.is_fresh_restore
+        self.is_handed_to_us() && self.older().is_some() && !self.is_fresh_restore && !self.is_upgrading
     }
 
     /// Lets a release of that version discard the log. To be called only on an [`Effect::Switch`](crate::Effect::Switch).

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tess_failpoints::probe;
-use tess_protocol::{Block, Certificate, NodeIndex, Time};
+use tess_protocol::{Ancestry, Block, Certificate, NodeIndex, Time};
 
 use super::Replica;
 use crate::certification::certifier::Repair;
@@ -92,10 +92,6 @@ impl Replica {
                 probe!("catch-up: a snapshot is adopted");
                 tracing::info!(%height, "the snapshot is complete");
                 self.lacks_state_of = None;
-                if std::mem::take(&mut self.release.is_left_behind) {
-                    let is_restored_since_checkpoint = restored.last_fork >= Some(self.retention.durable());
-                    self.out.log(LogTask::Adopted { is_restored_since_checkpoint });
-                }
                 self.metrics.add("tess_snapshots_fetched_total", 1);
                 probe!("catch-up: a snapshot leaves a gap in the log", height > self.consensus.finalized());
                 probe!(
@@ -113,6 +109,12 @@ impl Replica {
                 self.out.log(LogTask::ReadBatches);
             }
             Origin::Checkpoint | Origin::RollBack | Origin::Reset => {}
+        }
+        if let Some(left_behind) = &self.release.left_behind
+            && let Some(has_lost_nothing) = left_behind.is_within(&summary.block, restored.ancestry.as_ref())
+        {
+            self.release.left_behind = None;
+            self.out.log(LogTask::SettleLeftBehind { has_lost_nothing });
         }
         self.certified_at = None;
         self.catch_up.disk_use = restored.disk_use;
@@ -142,7 +144,7 @@ impl Replica {
             }
         }
         self.pending.restart_from(now, restored.outcomes, &mut self.out);
-        self.catch_up.ancestry.note_executed(restored.latest_blocks.iter().copied());
+        self.catch_up.ancestry.note_executed(restored.ancestry.iter().flat_map(Ancestry::latest));
         self.follow(now, summary);
         restored.epoch.iter().for_each(|config| Arc::make_mut(&mut self.directory).note(config));
         certificate.iter().for_each(|certificate| self.end_epoch_if_last(*certificate));

@@ -15,6 +15,7 @@ use tess_protocol::{Height, NodeIndex, PROTOCOL_VERSION, Time};
 use super::Replica;
 use crate::Preparations;
 use crate::job::StateTask;
+use crate::recovery::left_behind::LeftBehind;
 
 /// A replica whose execution has had nothing to do for this long will not get the blocks or batches that it lacks.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
@@ -29,8 +30,8 @@ pub(super) struct Release {
     pub(super) takes_calls_until: Time,
     /// When it last served. One that is behind must not judge calls by its old state.
     pub(super) served_at: Time,
-    /// Rule `epoch.left-behind`. Whether the next snapshot is the first since such a switch.
-    pub(super) is_left_behind: bool,
+    /// Rule `epoch.left-behind`.
+    pub(super) left_behind: Option<LeftBehind>,
     /// Where this replica found a new version activated.
     activated_at: Option<Height>,
     /// Whether the last block of this version is known.

@@ -1,7 +1,7 @@
 //! Rule `epoch.skipped`. How a replica whose state is older than its epoch finds out that it is stranded, and goes on from there.
 
-use tess_consensus::{Chain, Record, Step};
-use tess_protocol::{Block, Header, Height, NodeIndex, Time};
+use tess_consensus::Chain;
+use tess_protocol::{Header, Height, NodeIndex, Time};
 
 use super::Replica;
 use crate::PeerMessage;
@@ -37,6 +37,10 @@ impl Replica {
         let Some(tip) = self.stranded.skipped_from.or_else(|| self.stranded_at()) else {
             return self.stranded.withdraw(self.me.index);
         };
+        // Rule `epoch.left-behind`. Its peers cannot skip without its report.
+        if let Some(left_behind) = &mut self.release.left_behind {
+            return left_behind.warn(now);
+        }
         if let Some(report) = self.stranded.report(now, self.me.index, tip) {
             self.out.broadcast(PeerMessage::Stranded(self.consensus.epoch(), Box::new(report)));
         }
@@ -94,15 +98,4 @@ impl Replica {
             self.review_link();
         }
     }
-}
-
-/// The newest block that these records of a subnet with so many `nodes` prove final, with that proof.
-pub(super) fn newest_final(records: &[Record], nodes: usize) -> Option<Chain> {
-    let chains =
-        || records.iter().filter_map(|it| if let Record::Adopted(it) = it { Some(it) } else { None });
-    let proofs = chains().map(|chain| &chain.quorum).filter(|it| it.settles(nodes).step == Step::Confirm);
-    let quorum = proofs.max_by_key(|it| it.ballot.height)?.clone();
-    let is_proven = |it: &&Block| it.height == quorum.ballot.height && it.hash() == quorum.ballot.block;
-    let block = chains().flat_map(|chain| &chain.blocks).find(is_proven)?;
-    Some(Chain { blocks: vec![block.clone()], quorum })
 }

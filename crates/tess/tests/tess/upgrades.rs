@@ -187,3 +187,23 @@ async fn a_node_that_has_only_missed_an_upgrade_keeps_no_old_files() {
 
     eventually("the old files to go", async || (!aside.exists()).then_some(())).await;
 }
+
+/// Bug 4643. These are the steps of "Two chains", on a folder whose latest calls are only in the files that it has set aside.
+#[tokio::test]
+async fn a_folder_whose_log_an_upgrade_has_discarded_cannot_be_kept_as_a_chain() {
+    let site = Site::with_counter(options()).await;
+    site.add(500);
+    site.suffer(&NODES, Fault::Kill);
+    let data = site.cluster.folder().data(node(0));
+    mark_as(&site, 0, PROTOCOL_VERSION - 1);
+    fs::write(data.join(format!("handed-to-{PROTOCOL_VERSION}")), "").unwrap();
+    let logs = logs_in(&data);
+    site.suffer(&[0], Fault::Start);
+    eventually("the switch", async || site.cluster.status(node(0)).ok()).await;
+    site.suffer(&[0], Fault::Kill);
+
+    fs::write(data.join("restored"), "").unwrap();
+
+    site.expect("node --config .tess/nodes/0.0/node.toml", 1, "They are in its folder `set-aside-N`");
+    assert_eq!(logs_in(&data.join("set-aside-1")), logs);
+}

@@ -27,6 +27,7 @@ mod hoarding;
 mod hung_disks;
 mod juggling;
 mod leases;
+mod left_behind;
 mod long_rounds;
 mod lost_batches;
 mod lost_epochs;
