@@ -67,4 +67,6 @@ Its pool has [the changes of any pool](pool-cpu.md). Their gain in a gateway was
 - The ramp's best rate was 5,976. The rush's worst 5 s had 14% of that, and all were served only after 180 s. So 196,295 events were too late, and buyers went on to the replicas after their two minutes.
   An unrelated sale on other cores collapsed in about the same minute, so the run says nothing of the line's limits.
 
-A standard sale of 9,000 events a second, for 12 s on one core of gateways, was less disturbed. It answered 2,641 to 3,281 in every second after the first, and everything in the end. Rush still needs a quiet machine.
+A standard sale of 9,000 events a second, for 12 s on one core of gateways, was less disturbed. It answered 2,641 to 3,281 in every second after the first, and everything in the end.
+
+On a quiet machine, 3edafb86 broke no promise and answered every event. **It missed two limits:** the worst 5 s had 66% of the best rate, and all were served after 118 s. Version 17 had 84% on another machine, and the two were not run in turn.

@@ -72,4 +72,14 @@ So the changes cost the pooled launch nothing that one run shows, and its nodes 
 The first driver wrote the others' waits and named one missing part, as it now should. **But every driver's holds took 4.9 to 5.8 s, where da25e73c had 2.5 on other VMs.** We do not know whether that is the machines or the code.
 Version 18's calm run with buyers, which came next, lost the same driver and gave no report. So there is no run of the two in turn, and no gain is shown for buyers.
 
+A sixteenth of that run was later played on one quiet machine, in turn with 98e1ef2c: one subnet of 13, 115,000 buyers, eight gateways, `chaos` and slow gateways, for 40 s. Every record passed.
+
+| Seed | 20101 | 20102 | 20103 |
+|---|---|---|---|
+| Holds at 98e1ef2c | 714 | 718 | 812 |
+| Holds at 3edafb86 | 628 | 623 | **1,763** |
+
+So the code is not twice as slow in general. The third run's host withheld 122 s of CPU during the seven minutes of that run and the drill after it, and we did not record when. Its looks were three times slower too, and its buyers dialled a seventh more, which is [the sign of machines that lack CPU](first-event.md#dials-by-cause).
+That does not prove it, and version 17's third run lost more. The cause of the 5.3 s stays unknown.
+
 988 nodes were not run, and neither was their rehearsal of 28 subnets.

@@ -20,6 +20,6 @@ A close is a turn in the fair queue like any other, and each comes from another 
 **The fix.** When a connection must queue, it asks the kernel whether its client has left, and then queues in a third `Stage`. Open connections, handshakes and those that leave share a busy thread as 6, 2 and 1.
 With the last at a thirteenth, places would be freed hardly faster than handshakes take them.
 
-**The test** is `a_request_does_not_wait_behind_a_crowd_that_has_left`. **Neither `rush` nor `hostile` has been played since,** so it is not shown that this was the whole cause.
+**The test** is `a_request_does_not_wait_behind_a_crowd_that_has_left`. `rush` has since [broken no promise](../first-event.md#rush) in one run on a quiet machine.
 
 **The cost** is one `poll` for each turn that must wait, and none on a thread with time to spare. A client that closes its side before its answer waits among those that leave.
