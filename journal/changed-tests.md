@@ -1665,3 +1665,8 @@ The others are as strict. The random workloads of `section/main.rs`, `avx2/tests
 
 By reading, `an_entry_whose_acknowledgement_a_restore_has_lost_is_posted_again` had a second race. If the last acknowledgement is still open when the node stops, the bridge rightly sends that call again, and never posts its entry. The test would then wait in vain for the 24th post.
 It now demands 23 posts and an empty outbox, all within the 150 s that it gave to each post. Bug 2220 leaves an entry in the outbox, so that still fails it. Nobody but its author has checked this change.
+
+## `tess admit` begins no chain
+
+[Bug 734](bugs/bug-734-permits-put-back.md#the-sixth-fix)'s three tests of when `tess admit` gives the word are now one, which demands that it gives none in the case that was expected to fail.
+`founders_begin_only_on_a_governors_word_for_their_present_run` begins its first chain with `tess begin`, and asserts the same.

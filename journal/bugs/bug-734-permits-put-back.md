@@ -68,3 +68,14 @@ The nodes' folders cannot be judged so, since the manual has permits copied into
 
 **What remains** takes a snapshot of the governor's disk, or a copy of its key without that file. Then files, their times, peers and clock are all as at a first start, and `admitting_a_tenant_begins_no_chain_within_that_hour` plays just the steps that the manual says begin a chain.
 So only withdrawing that from the manual ends the bug, and every script that founds a network that way would stop.
+
+## The sixth fix
+
+We withdrew it. `tess admit` gives no word, and says at once that a new network needs `tess begin`. That deleted the last two fixes: the hour's rule, its metric, and the file beside the governor's key.
+Each had only narrowed the case, and a script that breaks on its first run, with the command to add, costs less than one that can begin an empty chain.
+
+`tess govern submit` still gives the word for an order that adds a subnet, and only while no subnet lists that. Like `tess begin`, such an order asks for a new chain and for nothing else.
+
+**Test.** `admitting_a_tenant_begins_no_chain_and_says_what_does` replaces the three above, and plays the case that was expected to fail.
+
+**Cost.** A script that founds a network needs one more line.

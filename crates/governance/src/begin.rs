@@ -3,17 +3,14 @@
 use std::future::pending;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, select_ok};
 use tess_client::ConnectionPool;
 use tess_crypto::SecretKey;
-use tess_node::birth;
-use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE, NEW_PERMIT};
+use tess_protocol::begin::{BEGIN, Begin, FOUNDING_NONCE};
 use tess_protocol::{Call, CellId, Height, Nonce, Proof, SubnetId, TenantId, encode};
-use tess_session::{Session, Settings, on_each};
+use tess_session::{Session, on_each};
 use tokio::time::{sleep, timeout};
-
-use crate::key_for;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(200);
@@ -50,33 +47,35 @@ pub async fn begin(
     on_each(subnets, begin).await
 }
 
-/// Gives the word, if it is needed, to each founding subnet that this folder has never seen run, and whose ceremony was within the
-/// hour. An older one may have had a chain, if this folder has gone back together with the nodes. So a folder that is a copy gives
-/// no word (rule `start.copied`). It never ends, and is to run beside a command, which reports a subnet that does not serve.
-pub async fn offer_to_unseen<T>(session: &Session, settings: &Settings) -> T {
-    if let Ok(key) = key_for(TenantId::OPERATOR, settings)
-        && settings.dir().is_ok_and(|dir| !birth::is_copy(&dir.join(birth::OF_OPERATOR)))
-    {
-        let unseen = founding_subnets(&session.pool).filter(|subnet| !has_seen(session, *subnet));
-        let offer = async |subnet| {
-            while !is_new(&session.pool, subnet).await {
-                if has_seen(session, subnet) {
-                    return Ok(());
-                }
-                sleep(PAUSE).await;
-            }
-            give_word(session, &session.pool, subnet, &key).await
-        };
-        join_all(unseen.map(offer)).await;
-    }
-    pending().await
+/// Says at once which of the subnets wait for the word, and ends only if all do. It is to run beside a command that needs their chains.
+pub async fn find_unbegun(session: &Session, only: Option<SubnetId>) -> anyhow::Error {
+    let find = async |subnet| {
+        if !awaits_word(&session.pool, subnet).await {
+            return pending().await;
+        }
+        session.remark(format!(
+            "Subnet {subnet} has no chain. If it is new, run `tess begin --subnet {subnet}`. If it has ever run, start its nodes on \
+             their data folders, or restore a backup."
+        ));
+    };
+    let subnets = only.map_or_else(|| session.pool.network().subnet_ids().collect(), |only| vec![only]);
+    join_all(subnets.into_iter().map(find)).await;
+    anyhow!("nothing was changed. A new network needs `tess begin` first")
 }
 
-/// Whether over f members say that their permits are new, so that no liar can have an old subnet begun.
-async fn is_new(pool: &ConnectionPool, subnet: SubnetId) -> bool {
-    let statuses = pool.with_timeout(STATUS_TIMEOUT).statuses(subnet).await;
-    let new = statuses.iter().filter(|it| it.metric(NEW_PERMIT) == Some(1)).count();
-    pool.network().subnet(subnet).is_some_and(|it| new > it.faults())
+/// Returns true once over f members wait, so that no liar can have a command fail, or false once some member has a certified state.
+async fn awaits_word(pool: &ConnectionPool, subnet: SubnetId) -> bool {
+    loop {
+        let statuses = pool.with_timeout(STATUS_TIMEOUT).statuses(subnet).await;
+        if statuses.iter().any(|it| it.certificate.is_some()) {
+            return false;
+        }
+        let waiting = statuses.iter().filter(|it| it.metric(FOUNDING_NONCE).is_some()).count();
+        if pool.network().subnet(subnet).is_some_and(|it| waiting > it.faults()) {
+            return true;
+        }
+        sleep(PAUSE).await;
+    }
 }
 
 /// Signs the nonces of the subnet's waiting founders, until some member has a certified state. `pool` reaches those members.

@@ -11,8 +11,6 @@ use std::time::UNIX_EPOCH;
 
 /// In a node's data folder, and in a launcher's folder.
 pub const FILE: &str = "born";
-/// Beside a governor's key.
-pub const OF_OPERATOR: &str = "operator.born";
 
 /// Makes `file` anew, so that it is no copy.
 pub fn record(file: &Path) -> io::Result<()> {

@@ -15,7 +15,6 @@ use crate::{Config, DataFolder, KeyFolder, read_network};
 
 /// An operator may keep a copy of the permit with that of the identity, and put both back after a disaster.
 const VALID_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-const NEW_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -85,12 +84,6 @@ pub(crate) fn use_permit(config: &Config, identity: &Identity, folder: &DataFold
         Ok(true)
     };
     attempt().with_context(|| format!("cannot found the network with {}", file.display()))
-}
-
-/// Whether the permit that was used beside this identity is under an hour old. One that cannot be read counts as old.
-pub(crate) fn has_new_permit(identity: &Path) -> bool {
-    let used = read_permit(&identity.with_file_name(FoundingPermit::FILE).with_extension("used"));
-    used.ok().flatten().is_some_and(|it| unix_seconds() + (VALID_FOR - NEW_FOR).as_secs() < it.expires_at)
 }
 
 fn read_permit(file: &Path) -> Result<Option<FoundingPermit>> {

@@ -28,7 +28,6 @@ pub(crate) struct Releases {
     /// A release counts in the first of these that has its name.
     folders: Vec<PathBuf>,
     keys: KeyFolder,
-    identity: PathBuf,
     /// Whether each was fit to run, when it was last checked.
     checked: BTreeMap<u16, (FileStamp, bool)>,
 }
@@ -61,12 +60,7 @@ fn beside_program() -> Vec<PathBuf> {
 impl Releases {
     pub(crate) fn new(config: &Config) -> Self {
         let folders = config.releases.clone().map_or_else(beside_program, |folder| vec![folder]);
-        Self {
-            folders,
-            keys: KeyFolder::new(config),
-            identity: config.identity.clone(),
-            checked: BTreeMap::new(),
-        }
+        Self { folders, keys: KeyFolder::new(config), checked: BTreeMap::new() }
     }
 
     /// Looks on a thread of its own, until the receiver is dropped.
@@ -100,7 +94,6 @@ impl Releases {
             shares: shares.iter().map(|it| it.epoch).collect(),
             memberships: shares.iter().map(|it| it.membership.digest()).collect(),
             cannot_keep_epochs: !self.keys.seems_writable(),
-            has_new_permit: crate::founding::has_new_permit(&self.identity),
         }
     }
 

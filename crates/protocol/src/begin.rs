@@ -10,8 +10,6 @@ use crate::Proof;
 pub const BEGIN: &str = "begin";
 /// The metric in which a founder's status shows its number, for as long as it waits.
 pub const FOUNDING_NONCE: &str = "tess_founding_nonce";
-/// The metric that is 1 while a founder's permit is under an hour old. Only then does `tess admit` give the word unasked.
-pub const NEW_PERMIT: &str = "tess_permit_is_new";
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Begin {

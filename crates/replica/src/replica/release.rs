@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_protocol::begin::NEW_PERMIT;
 use tess_protocol::epoch::EpochConfig;
 use tess_protocol::{Height, NodeIndex, PROTOCOL_VERSION, Time};
 
@@ -82,8 +81,7 @@ impl Replica {
     }
 
     pub(super) fn release_metrics(&self) -> impl Iterator<Item = (String, u64)> {
-        let Preparations { versions, shares, memberships, cannot_keep_epochs, has_new_permit } =
-            &self.release.prepared;
+        let Preparations { versions, shares, memberships, cannot_keep_epochs } = &self.release.prepared;
         let staged =
             versions.iter().map(|version| (format!(r#"tess_release_staged{{version="{version}"}}"#), 1));
         let held = memberships.iter().map(|it| (format!(r#"tess_shares_held{{membership="{it}"}}"#), 1));
@@ -91,7 +89,6 @@ impl Replica {
         staged.chain(held).chain(epochs).chain([
             ("tess_shares_epoch".into(), shares.last().map_or(0, |epoch| epoch.0.into())),
             ("tess_key_folder_unwritable".into(), (*cannot_keep_epochs).into()),
-            (NEW_PERMIT.into(), (*has_new_permit).into()),
         ])
     }
 }

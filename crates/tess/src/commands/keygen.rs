@@ -42,10 +42,6 @@ pub(crate) fn run(args: Args, globals: &Globals) -> Result<Exit> {
     fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let Some(Node { name, subnet, peer, api }) = args.node else {
         let operator = tess_session::home::key_in(&dir.join(secrets::OPERATOR))?.public();
-        let born = dir.join(tess_node::birth::OF_OPERATOR);
-        if !born.exists() {
-            tess_node::birth::record(&born).with_context(|| format!("cannot write {}", born.display()))?;
-        }
         output.result(json!({ "operator": operator }), format!("operator = \"{operator}\""));
         return Ok(Exit::Done);
     };

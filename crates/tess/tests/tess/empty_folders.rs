@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::Value;
 use tess_client::ConnectionPool;
@@ -210,6 +210,7 @@ async fn founders_begin_only_on_a_governors_word_for_their_present_run() {
     let first = Cluster::open(folder.path(), options()).unwrap();
     let old_word = word(nonces(&first).await, &folder.operator().unwrap());
     desk.expect("status --timeout 3", 1, "4 have no chain, and wait for a governor's `tess begin`");
+    desk.expect("begin", 0, "Subnet 0 has a chain");
     desk.expect(&admit, 0, "Tenant 1, test,");
     drop(first);
     fs::remove_dir_all(desk.path(".tess/nodes")).unwrap();
@@ -231,49 +232,21 @@ async fn founders_begin_only_on_a_governors_word_for_their_present_run() {
     rewound.wait_ready(TIMEOUT, |_, _| {}).unwrap();
 }
 
-/// Bug 734. The governor's folder has never seen the subnet, as if it had gone back together with the node. The ceremony was so long ago.
-fn admitting_begins_a_chain(hours_ago: u64, is_copy: bool) -> bool {
+/// Bug 734. The governor's folder has never seen the subnet, as if it had gone back together with the node, just after the ceremony.
+#[tokio::test]
+async fn admitting_a_tenant_begins_no_chain_and_says_what_does() {
     let desk = dealt();
-    desk.json("keygen --operator");
-    if is_copy {
-        let copy = Command::new("sh")
-            .args(["-c", "sleep 0.1; cp -a .tess copy; rm -r .tess; mv copy .tess"])
-            .current_dir(desk.path(""))
-            .status();
-        assert!(copy.unwrap().success());
-    }
     fs::remove_file(desk.path(".tess/not-begun")).unwrap();
-    let mut permit: Value = serde_json::from_slice(&fs::read(desk.path(PERMIT)).unwrap()).unwrap();
-    permit["expires_at"] = (permit["expires_at"].as_u64().unwrap() - hours_ago * 3600).into();
-    fs::write(desk.path(PERMIT), permit.to_string()).unwrap();
     let cluster = Cluster::open(desk.path(".tess"), options()).unwrap();
-    let waits = || cluster.status(node(0)).is_ok_and(|it| it.metric(FOUNDING_NONCE).is_some());
-    let began = Instant::now();
-    while !waits() {
-        assert!(began.elapsed() < TIMEOUT, "the node does not start");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    let nonce = || cluster.status(node(0)).ok()?.metric(FOUNDING_NONCE);
+    let waiting = eventually("the founder to wait", async || nonce()).await;
+    let admit = format!("admit 1 --name test --owner {}", desk.json("whoami")["key"].as_str().unwrap());
 
-    let (key, wait) = (desk.json("whoami")["key"].clone(), if hours_ago == 0 && !is_copy { 60 } else { 4 });
-    desk.run(&format!("admit 1 --name test --owner {} --timeout {wait}", key.as_str().unwrap()));
+    desk.expect(&admit, 1, "A new network needs `tess begin` first");
 
-    cluster.status(node(0)).unwrap().metric(FOUNDING_NONCE).is_none()
-}
-
-#[test]
-fn admitting_a_tenant_begins_no_chain_an_hour_after_the_ceremony() {
-    assert!(!admitting_begins_a_chain(1, false));
-}
-
-#[test]
-fn admitting_a_tenant_begins_no_chain_from_a_folder_that_was_put_back_by_copy() {
-    assert!(!admitting_begins_a_chain(0, true));
-}
-
-#[test]
-#[should_panic(expected = "a second chain has begun")]
-fn admitting_a_tenant_begins_no_chain_within_that_hour() {
-    assert!(!admitting_begins_a_chain(0, false), "a second chain has begun");
+    assert_eq!(nonce(), Some(waiting), "a second chain has begun");
+    desk.expect("begin", 0, "Subnet 0 has a chain");
+    desk.expect(&admit, 0, "Tenant 1, test,");
 }
 
 fn without_data_and_with_its_permit_back() -> Desk {
