@@ -1670,3 +1670,17 @@ It now demands 23 posts and an empty outbox, all within the 150 s that it gave t
 
 [Bug 734](bugs/bug-734-permits-put-back.md#the-sixth-fix)'s three tests of when `tess admit` gives the word are now one, which demands that it gives none in the case that was expected to fail.
 `founders_begin_only_on_a_governors_word_for_their_present_run` begins its first chain with `tess begin`, and asserts the same.
+
+## Beside rule `restore.witnessed`
+
+Nobody but their author has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| The two tests `a_name_that…` of a second cell, the control of `a_home_that_is_restored…`, and `an_answer_from_the_lost_time…` | They need a subnet that does not know of its restore, so its peer is now cut off for those steps. They assert the same |
+| `a_folder_that_is_put_back_by_copy_counts_as_restored` | The peer is down until `realign`, so that it still tests the file `born` |
+| `the_governors_can_give_up_on_a_peer_that_is_gone` | It first waits the 10 s for which orders are now held, since its commands allow only 3 |
+| Three in `lost_epochs.rs` | They submit the lost order and realign before a call crosses, since that order is now a lost slice |
+| `grants`, in the tests of execution | After a pause it makes rounds until the peers have answered, so that no refusal is merely a wait |
+| Their clock | In networks of over 20 subnets a round now takes 2 s, and not 100 ms for each subnet |
+| `paced_calls_that_version_7_left…` | It cuts 10 more bytes off the ledger |

@@ -811,8 +811,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4424 | [a gate's name got quotes, so `remove-gate` did not find it](bug-4424-a-gates-name-got-quotes.md) |
 | 4223 | [TypeScript could not send a `Sealed<u8>`](bug-4223-typescript-could-not-send-a-sealed-byte.md) |
 | 4224 | [a busy bridge on a modest link never loaded a module](bug-4224-a-busy-client-never-loaded-a-module.md) |
-| 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) (open) |
-| 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) (open) |
+| 4440 | [a restored subnet obeys the governors of its backup](bug-4440-retired-governors-on-a-restored-subnet.md) |
+| 4441 | [only a retired key can give a restored subnet the governors' handover](bug-4441-a-lost-handover-needs-a-retired-key.md) |
 | 4220 | [a bridge gave one tenant's verdict to another's request](bug-4220-another-tenants-verdict.md) |
 | 4221 | [a batch of erasures stopped a bridge's keyed calls](bug-4221-erasures-stopped-a-bridge.md) |
 | 4222 | [two bridges read a stopped one's store again for every call](bug-4222-a-stopped-store-was-read-for-ever.md) |
@@ -849,6 +849,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4462 | [restored nodes waited for a leaver](bug-4462-restored-nodes-waited-for-a-leaver.md) |
 | 4460 | [large writes fill a disk that has the room that the manual asks for](bug-4460-large-writes-fill-a-disk.md) |
 | 4463 | [the last copy of a lost chain was written over after a handover](bug-4463-a-lost-disk-was-written-over.md) |
+| 4640 | [a prompt `realign` left no record of the restore](bug-4640-a-prompt-realign-left-no-record.md) |
+| 4646 | [copies of different ages hid a restore](bug-4646-copies-of-different-ages-hid-a-restore.md) |
 | 4520 | [an upgrade discarded the log of a lost chain's disk](bug-4520-an-upgrade-discarded-a-lost-log.md) |
 | 4641 to 4645, 4647 | [what became of a log that an upgrade had discarded](bug-4642-an-upgrade-discarded-a-survivors-calls.md) |
 | 4203 | [a larger subnet never heard of a smaller one's new members](bug-4203-a-larger-subnet-was-not-told.md) |

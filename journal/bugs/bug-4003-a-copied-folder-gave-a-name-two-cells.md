@@ -32,3 +32,22 @@ A few copies take over their peers' first height, as wiped nodes do. Over f of t
 
 **What is left.** A snapshot of the disk keeps the time of birth. Only another subnet can know that such a subnet has gone back. The next thing to try is that nodes ask the other subnets after a pause for the newest header that they have of this one, and do not vouch if they lack it.
 That needs a new message, and a limit on the wait, since a restart must not depend on another subnet. It would miss a loss of which no subnet has seen a header.
+
+## The third fix
+
+[The other subnets are the witnesses](../witnesses.md). They are sent a slice for each change of owners, families or another shared setting, and one after each pause. A head that shows a lost slice makes the restore certain.
+
+**Tests.** `data_folders_that_go_back_by_copy_create_no_second_cell_before_realign` now passes, with the others in `witnesses.rs`. `a_disk_that_goes_back_to_a_snapshot_counts_as_restored` runs on real processes.
+
+## What no rule can notice
+
+Take two histories. In one, a subnet's nodes stop at height h and start again. In the other they go on, take a change, and then start on snapshots from h. The files and the clocks are the same in both. So a node can tell them apart only by a message from someone who saw a later block.
+In the first it must open without an operator. So it also opens in the second, whenever no such message comes:
+
+- **The network has one subnet, or all subnets go back together.** Nobody is left who saw one. No name gets two cells, if the subnets go back to the same moment, but retired keys count again.
+- **Every subnet that has the change is silent.** A silent peer may be down for good, so any wait must end. This one ends after 10 s, and the subnet closes as soon as such a peer is heard.
+- **The change had reached no other subnet.** That takes a block or two, or for a peer that is down, until it is back. Answering the call only then would let one subnet's outage stop all handovers, when one may be urgent.
+
+The chain must also have stood still for 5 s for the calls to wait. If the snapshot is younger than that, they run until the first peer is heard.
+
+`a_subnet_that_goes_back_while_its_peers_are_down_creates_no_second_cell` is expected to fail.

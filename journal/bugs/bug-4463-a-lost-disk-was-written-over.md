@@ -45,3 +45,23 @@ Both passed without the fix at first, since the simulated node stopped before it
 
 **What may be left,** by reading alone. A lost disk that stopped at the very last block of an epoch has no gap. If the restored chain has skipped to that epoch, its blocks follow that one, and the node logs them before it stops.
 The folder still opens, but its copies would replay those blocks on their own state.
+
+## The third fix
+
+The simulator showed it: the disk came back with ten blocks of the other chain. The case is not so rare, since a node without the staged release stops just there. And the hashes then also lead on to the restored chain's next epoch, which the manual has it begin.
+
+A state now records the last first block to which its chain has skipped, and each answer to a peer's question says so. A node that was not serving at a handover is linked only once over f peers have skipped nothing past its own blocks, or once it has computed a certified state.
+
+| Option | Verdict |
+|---|---|
+| Give a chain that has skipped another first block | It would end the whole kind. But consensus begins on that block before the members agree to skip |
+| Go by the makers' first heights | Restored nodes that then take this disk's state have high ones too, and may need its vote |
+| Wait for a certificate | After an upgrade all nodes are in this position, and none could vote |
+| **Ask the peers** | Chosen. A node needs more answers than that before it votes anyway |
+| Hear no block meanwhile, as across a gap | The slower nodes would miss the first proposal after each upgrade. So without a gap it hears them, and holds its log back |
+
+**Test.** `a_lost_chain_is_brought_back_from_a_disk_that_stopped_at_the_last_block_of_an_epoch`, with and without a mark of the next epoch, a further handover, and a kill. It failed without the fix.
+
+**Cost.** One row, and one byte in an answer, or nine after a skip.
+
+**The limit.** A node that has had those answers, and then runs on, cut off, with no block of the new epoch, is not asked again. Its operator would have to name a running node as gone.

@@ -76,4 +76,6 @@ pub struct SyncResponse {
     pub round: Option<RoundReport>,
     /// Rule `start.first-height`. The sender's, unless it has yet to join.
     pub first_height: Option<Height>,
+    /// Rule `epoch.linked`. The last first block to which the sender's chain has skipped. The replica fills it in and reads it.
+    pub skipped_to: Option<Height>,
 }

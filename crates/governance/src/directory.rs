@@ -3,10 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use tess_client::{Client, ConnectionPool};
+use tess_crypto::PublicKey;
 use tess_protocol::catalog::{self, Family};
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
+use tess_protocol::restore::Delegation;
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, keys};
 use tess_session::Session;
 
@@ -46,6 +48,13 @@ pub async fn tenant(
     session.load_heights(&session.client)?;
     let (status, _) = session.pool.tenant_status(&session.client, subnet, id).await?;
     Ok(status.record().map(|it| (it.terms, it.ownership)))
+}
+
+/// Rule `restore.governors`. The delegate that a peer has named to a subnet which may have been restored.
+pub(crate) async fn later_delegate(session: &Session, subnet: SubnetId) -> Result<Option<PublicKey>> {
+    let row = KeyRange::only(Delegation::KEY);
+    let (heard, _) = rows::<(Delegation, Time)>(&session.pool, &session.client, subnet, row).await?;
+    Ok(heard.first().map(|(it, _)| it.delegate))
 }
 
 /// Whether `subnet` has gone back to before something that it exchanged with `peer`. No message passes until they are realigned.

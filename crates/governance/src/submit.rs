@@ -310,6 +310,9 @@ impl<'a> Sender<'a> {
         let (terms, ownership) =
             directory::tenant(session, subnet, *tenant).await?.context("the tenant is gone")?;
         let has_say = key == terms.owner || ownership.signers.keys.contains(&key);
+        let has_say = has_say
+            || *tenant == TenantId::OPERATOR
+                && directory::later_delegate(session, subnet).await? == Some(key);
         ensure!(has_say, "key {key} is not among {}, and is not their delegate", words::group(*tenant));
         let receipt =
             session.pool.call(client, CellId::manager(subnet, *tenant), method, &args(&ownership)?).await?;

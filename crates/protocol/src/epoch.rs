@@ -176,6 +176,8 @@ impl EpochConfig {
     pub const KEY: [u8; 2] = [DIRECTORY, 3];
     /// The row of the next, from its activation until the last block of the present one.
     pub const NEXT_KEY: [u8; 2] = [DIRECTORY, 4];
+    /// Rule `epoch.skipped`. The row with the height of the last first block to which the chain has skipped.
+    pub const SKIPPED_KEY: [u8; 2] = [DIRECTORY, 23];
 
     /// The subnet in this epoch, given the same subnet in any earlier one.
     pub fn subnet(&self, earlier: &Subnet) -> Subnet {

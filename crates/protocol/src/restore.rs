@@ -62,6 +62,18 @@ impl Part {
     }
 }
 
+/// Rule `restore.governors`. How often a subnet's governors have handed over, and who acts for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delegation {
+    pub handovers: u32,
+    pub delegate: PublicKey,
+}
+
+impl Delegation {
+    /// While a restore is suspected: a peer's that is later than the subnet's own, and the running time until which that counts.
+    pub const KEY: [u8; 2] = [DIRECTORY, 24];
+}
+
 /// Why `end_restore` need not wait for a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Consulted {

@@ -9,10 +9,13 @@
 //! The suspicion ends by `end_restore`, or once over f makers have vouched. Their count begins again after a
 //! long pause, and at each maker's first doubt, so liars can delay the end only f times. An end by vouching settles
 //! nothing for later blocks: the next one that doubts raises the suspicion again.
+//!
+//! Makers whose disks have all gone back to snapshots vouch too. So the other subnets are asked as well (`restore.witnessed`).
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tess_protocol::restore::Delegation;
 use tess_protocol::{Block, Fork, Height, Incarnation, NodeSet, Time, keys};
 use tess_state::State;
 
@@ -35,6 +38,9 @@ struct Tally {
     doubting: NodeSet,
     /// It spans the first heights that those have named.
     fork: Option<Fork>,
+    /// The height at which the suspicion began.
+    #[borsh(deserialize_with = "tess_protocol::or_default")]
+    began: Height,
 }
 
 impl BlockContext {
@@ -49,8 +55,15 @@ impl BlockContext {
             return;
         }
 
+        if pause >= if self.router.counters.witnesses.has_asked() { RECOUNT_PAUSE_MIN } else { PAUSE_MIN } {
+            self.ask_witnesses();
+        }
         let before: Option<Tally> = self.state.read(&keys::restore_tally());
-        let fresh = Tally { since: block.height, ..Tally::default() };
+        let fresh = Tally {
+            since: block.height,
+            began: before.map_or(block.height, |it| it.began),
+            ..Tally::default()
+        };
         let mut tally = before.filter(|_| pause < RECOUNT_PAUSE_MIN).unwrap_or(fresh);
         if vouches {
             tally.vouching.insert(block.maker);
@@ -65,19 +78,36 @@ impl BlockContext {
             };
             // Rule `catch-up.same-chain`. One of those is honest, so there has been a restore.
             if tally.doubting.len() == faults + 1 {
-                let mut forks = self.state.read(&keys::forks()).unwrap_or_default();
-                fork.add_to(&mut forks);
-                self.state.write(&keys::forks(), &forks);
+                self.record_fork(fork);
             }
         }
 
-        if tally.vouching.len() > faults {
+        let has_proof = self.router.counters.witnesses.has_proof;
+        if tally.vouching.len() > faults && !has_proof && !self.router.awaits_witnesses() {
             self.end_suspicion();
         } else if before != Some(tally) {
-            (self.router.suspects_restore, self.router.knows_restore) = (true, tally.doubting.len() > faults);
-            self.state.put(&keys::suspected_restore(), &[self.router.knows_restore.into()]);
+            self.suspect(has_proof || tally.doubting.len() > faults);
             self.state.write(&keys::restore_tally(), &tally);
         }
+    }
+
+    /// Rule `restore.witnessed`. A peer has proven that the chain went back.
+    pub(crate) fn know_restore(&mut self, fork: Fork) {
+        if !self.router.knows_restore {
+            self.record_fork(fork);
+            self.suspect(true);
+        }
+    }
+
+    fn suspect(&mut self, is_certain: bool) {
+        (self.router.suspects_restore, self.router.knows_restore) = (true, is_certain);
+        self.state.put(&keys::suspected_restore(), &[is_certain.into()]);
+    }
+
+    fn record_fork(&mut self, fork: Fork) {
+        let mut forks = self.state.read(&keys::forks()).unwrap_or_default();
+        fork.add_to(&mut forks);
+        self.state.write(&keys::forks(), &forks);
     }
 
     /// The lowest first height that a maker has named in doubting the chain. A liar can lower it, and cannot raise it.
@@ -89,13 +119,21 @@ impl BlockContext {
         self.router.suspects_restore
     }
 
-    /// Whether over f makers have doubted, so that only `end_restore` will end the suspicion.
+    /// Whether over f makers have doubted, or a peer has proven the restore, so that only `end_restore` will end the suspicion.
     pub fn knows_restore(&self) -> bool {
         self.router.knows_restore
     }
 
     /// From now on, the makers that have doubted so far vouch. Returns whether a restore was suspected.
     pub fn clear_restore(&mut self) -> bool {
+        // The operator may be quicker than f + 1 makers, and a restore must leave its record all the same.
+        if !self.router.knows_restore
+            && let Some(Tally { began, fork, .. }) = self.state.read(&keys::restore_tally())
+        {
+            let lowest = fork.map_or(began, |it| it.lowest.min(began));
+            self.record_fork(Fork { lowest, highest: self.height() });
+        }
+        self.router.counters.witnesses.forget_questions();
         let was_suspected = self.end_suspicion();
         if was_suspected {
             let height = self.height();
@@ -105,17 +143,24 @@ impl BlockContext {
     }
 
     fn end_suspicion(&mut self) -> bool {
+        self.router.counters.witnesses.end_wait();
         let was_suspected = std::mem::take(&mut self.router.suspects_restore);
         if was_suspected {
             self.router.knows_restore = false;
             self.state.delete(&keys::suspected_restore());
             self.state.delete(&keys::restore_tally());
+            self.state.delete(&Delegation::KEY);
         }
         was_suspected
     }
 }
 
 impl Router {
+    /// Whether a restore is suspected, and the makers or the peers have yet to have their say.
+    pub fn is_judging_restore(&self) -> bool {
+        self.suspects_restore && (!self.knows_restore || self.awaits_witnesses())
+    }
+
     /// How long the chain has stood still before this block. Before its first block it has nothing to lose.
     pub fn pause_before(&self, block: &Block) -> Duration {
         let last = self.counters.time;

@@ -15,8 +15,8 @@ use tess_protocol::epoch::{ACTIVATE, Activation, Change, EpochChange, Membership
 use tess_protocol::introduction::{JOIN, Join, SubnetGenesis, joining_key};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{
-    CellId, Epoch, Identity, Network, NodeId, PROTOCOL_VERSION, Proof, Subnet, SubnetId, TenantId, decode,
-    encode,
+    CellId, Epoch, Identity, Network, NodeId, PROTOCOL_VERSION, Proof, SignedCall, Subnet, SubnetId,
+    TenantId, decode, encode,
 };
 use tess_replica::PeerMessage;
 
@@ -48,6 +48,8 @@ pub(crate) struct Ordered {
     chain: Ownership,
     subnet: Subnet,
     identities: Vec<Identity>,
+    /// The operator's calls that gave the orders, and activated them.
+    calls: Vec<SignedCall>,
 }
 
 /// See [`Sim::safe_copies`].
@@ -127,12 +129,7 @@ impl Sim {
         };
         let action = Action::NextEpoch { only_on: Some(id), change: Some(change) };
         self.send_order(id, action);
-        self.begin_call(
-            &self.operator(),
-            CellId::manager(id, TenantId::OPERATOR),
-            ACTIVATE,
-            &Activation { epoch, resharing },
-        );
+        self.govern(id, ACTIVATE, &encode(&Activation { epoch, resharing }));
         epoch
     }
 
@@ -190,6 +187,7 @@ impl Sim {
             chain: Ownership::sole(self.network.operator),
             subnet: self.network.subnets[usize::from(id.0)].clone(),
             identities: self.nodes[seats].iter().map(|node| node.identity.clone()).collect(),
+            calls: Vec::new(),
         })
     }
 
@@ -199,7 +197,21 @@ impl Sim {
         (chain.orders, chain.last_order) = (order.number, order.hash());
         let signed =
             SignedOrder { approvals: vec![order.approve(&SecretKey::from_seed(OPERATOR_SEED))], order };
-        self.begin_call(&self.operator(), CellId::manager(id, TenantId::OPERATOR), ORDER, &signed)
+        self.govern(id, ORDER, &encode(&signed))
+    }
+
+    fn govern(&mut self, id: SubnetId, method: &str, args: &[u8]) -> Ticket<Receipt> {
+        let call = self.sign(&self.operator(), CellId::manager(id, TenantId::OPERATOR), method, args);
+        self.ordered(id).calls.push(call.clone());
+        self.send(&self.operator(), call)
+    }
+
+    /// Gives a subnet that has been restored from before its first order all of them again.
+    pub fn submit_again(&mut self, subnet: u16) {
+        for call in self.ordered(SubnetId(subnet)).calls.clone() {
+            self.send_to(members(self, subnet).start, call);
+            self.run_for(Duration::from_secs(2));
+        }
     }
 
     /// The same, and waits until some node has entered that epoch.

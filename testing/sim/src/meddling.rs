@@ -106,7 +106,8 @@ impl Sim {
     pub fn report_first_round(&mut self, peer: usize, asker: usize) {
         let signer = Signer::new(self.network.clone(), &self.nodes[peer].identity, None, self.now);
         let round = Some(signer.report(self.nodes[asker].identity.node.index, self.now));
-        let report = SyncResponse { position: Position::default(), round, first_height: None };
+        let report =
+            SyncResponse { position: Position::default(), round, first_height: None, skipped_to: None };
         self.inject(peer, asker, &PeerMessage::Consensus(Epoch::FIRST, Message::SyncResponse(report)));
     }
 

@@ -4,6 +4,8 @@
 //! A founder's is 0. A node that began on an empty or restored disk has the round in which it joined. But it has
 //! then caught up with its peers, so it takes over the lowest height that over f of them reach back to. One of those is
 //! honest. So nodes that are wiped in turn keep the founders' 0, and nodes that are restored together do not.
+//!
+//! A node on a copied disk does not wait to join, and may begin far behind its peers. So it has the round in which it is repaired.
 
 use std::collections::BTreeMap;
 
@@ -32,20 +34,24 @@ impl Consensus {
     }
 
     /// To be called with what the disk says, or without a height once the node has joined. It changes none that is known.
-    pub fn settle_first_height(&mut self, height: Option<Height>) -> Height {
-        if let Some(known) = self.first_heights.own {
-            return known;
+    pub fn settle_first_height(&mut self, height: Option<Height>) {
+        if self.first_heights.own.is_none() {
+            self.first_heights.own = Some(self.inherited(height.unwrap_or(self.round())));
         }
-        let own = height.unwrap_or(self.round());
-        self.first_heights.own = Some(own);
-        self.inherit_first_height().unwrap_or(own)
     }
 
-    pub(super) fn inherit_first_height(&mut self) -> Option<Height> {
-        let FirstHeights { own, of_peers } = &mut self.first_heights;
-        let mut heights = Vec::from_iter(of_peers.values().copied());
+    /// For this node's own block.
+    pub(super) fn maker_since(&self) -> Height {
+        self.first_heights.own.unwrap_or_else(|| self.inherited(self.round()))
+    }
+
+    pub(super) fn inherit_first_height(&mut self) {
+        self.first_heights.own = self.first_heights.own.map(|own| self.inherited(own));
+    }
+
+    fn inherited(&self, own: Height) -> Height {
+        let mut heights = Vec::from_iter(self.first_heights.of_peers.values().copied());
         heights.sort_unstable();
-        *own = own.map(|own| heights.get(self.committee.faults).map_or(own, |shared| own.min(*shared)));
-        *own
+        heights.get(self.committee.faults).map_or(own, |shared| own.min(*shared))
     }
 }

@@ -67,7 +67,7 @@ impl Consensus {
     }
 
     pub(super) fn on_report(&mut self, from: NodeIndex, report: SyncResponse) {
-        let SyncResponse { position, round, first_height } = report;
+        let SyncResponse { position, round, first_height, .. } = report;
         self.sync.heard(from, position);
         self.first_heights.heard(from, first_height);
         self.inherit_first_height();

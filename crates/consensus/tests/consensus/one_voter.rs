@@ -194,6 +194,7 @@ fn reports_meant_for_an_earlier_life_do_not_count() {
                     position: Position::default(),
                     round,
                     first_height: None,
+                    skipped_to: None,
                 }),
             );
         }

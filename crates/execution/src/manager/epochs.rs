@@ -22,27 +22,33 @@ use tess_protocol::epoch::{
 };
 use tess_protocol::introduction::SubnetGenesis;
 use tess_protocol::stamp::{OrderDate, Setting};
-use tess_protocol::{Block, Epoch, Network, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
+use tess_protocol::{Block, Epoch, Height, Network, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
 use super::orders::SIGNATURE_GAS;
 use crate::runner::Runner;
 
-/// What the replica must know of the directory. Only the operator's manager and a last block change it.
+/// What the replica must know of the directory. Only the operator's manager, a last block and a skip change it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EpochRows {
     /// The epoch that has been activated, until the last block of the present one.
     pub next: Option<EpochConfig>,
     /// The subnets after those of the network file.
     pub added: Vec<Membership>,
+    /// Rule `epoch.skipped`. The height of the last first block to which the chain has skipped.
+    pub skipped_to: Option<Height>,
 }
 
 impl EpochRows {
     pub(crate) fn read(state: &mut State) -> Arc<Self> {
         let mut added = Vec::new();
         state.read_all(Membership::ADDED_PREFIX.into(), |_, membership| added.push(membership));
-        Arc::new(Self { next: state.read(&EpochConfig::NEXT_KEY), added })
+        Arc::new(Self {
+            next: state.read(&EpochConfig::NEXT_KEY),
+            added,
+            skipped_to: state.read(&EpochConfig::SKIPPED_KEY),
+        })
     }
 }
 
@@ -56,8 +62,8 @@ pub(crate) fn end_epoch(state: &mut State, block: &Block) {
     }
 }
 
-/// Rule `epoch.skipped`. Makes a state of an earlier epoch ready for the first block of this one, which commits the change.
-pub fn skip_to_epoch(state: &mut State, config: &EpochConfig) {
+pub(crate) fn skip_to_epoch(state: &mut State, config: &EpochConfig, first: Height) {
+    state.write(&EpochConfig::SKIPPED_KEY, &first);
     state.write(&EpochConfig::KEY, config);
     state.delete(&EpochConfig::NEXT_KEY);
     state.delete(&PendingChange::KEY);

@@ -49,8 +49,8 @@ use tess_routing::{Answer, Body, CellHandle, Message, ReturnStack};
 use self::census::Waiting;
 pub(crate) use self::deletion::refuse_if_deleted;
 pub(crate) use self::deployment::next_compilation;
-pub(crate) use self::epochs::end_epoch;
-pub use self::epochs::{EpochRows, skip_to_epoch};
+pub use self::epochs::EpochRows;
+pub(crate) use self::epochs::{end_epoch, skip_to_epoch};
 pub(crate) use self::import::import_has_not_ended;
 pub(crate) use self::migration::{has_migrations, mark_written, migrating_tenants, spare_maps};
 pub(crate) use self::orders::signers;
@@ -73,18 +73,26 @@ impl Runner<'_> {
         // Rule `restore.gate`. Another subnet would admit a tenant with the owners that it is shown.
         let is_gated = self.ctx().suspects_restore()
             && match &body {
-                Body::Client(call) => !restored::passes_gate(call),
+                Body::Client(call) => !restored::passes_gate(call, self.ctx().router().is_judging_restore()),
                 Body::Call { from, method, .. } => method.name == QUERY_TENANT && from.is_manager(),
                 _ => false,
             };
         let answer = match &body {
-            Body::Client(_) if is_gated && self.ctx().knows_restore() => Err(invalid(AWAITS_REALIGN)),
+            Body::Client(call)
+                if is_gated && self.ctx().knows_restore() && !restored::passes_gate(call, false) =>
+            {
+                Err(invalid(AWAITS_REALIGN))
+            }
             _ if is_gated => {
                 let message = Message { to: self.ctx().id(handle), body, return_stack };
                 self.ctx().take_back(handle);
                 return self.ctx().wait(&message, None);
             }
-            Body::Client(call) => self.obey(handle, call, &mut return_stack),
+            Body::Client(call) => self.obey(handle, call, &mut return_stack).inspect(|_| {
+                if restored::needs_witnesses(call) {
+                    self.ctx().tell_witnesses();
+                }
+            }),
             // A state from before version 14 may have the timer that gave migrations their turns.
             Body::Timer { handler, .. } => {
                 let manager = self.ctx().id(handle);
@@ -243,7 +251,11 @@ impl Runner<'_> {
     fn check_sender(&mut self, call: &SignedCall) -> Result<(), Failure> {
         let (tenant, sender, method) = (call.cell().tenant, call.sender(), call.method());
         let signs = |ownership: Ownership| ownership.signers.keys.contains(&sender);
-        if sender == self.ctx().account(tenant).terms.owner {
+        if (tenant, method) == (TenantId::OPERATOR, ORDER)
+            && let Some(later) = self.ctx().later_delegation()
+        {
+            restored::require_later_delegate(later, sender)
+        } else if sender == self.ctx().account(tenant).terms.owner {
             Ok(())
         } else if !self.ctx().state.read(&Ownership::key(tenant)).is_some_and(signs) {
             Err(invalid("the tenant has a new owner"))

@@ -20,9 +20,9 @@ use tess_protocol::introduction::Arrival;
 use tess_protocol::manager::{Kept, Tenant};
 use tess_protocol::pause::Paused;
 use tess_protocol::restore::{Consulted, OwnersDigest, Part};
-use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, SubnetId, TenantId, encode, keys};
-use tess_routing::Answer;
+use tess_protocol::{CellId, Failure, Nonce, PassPolicy, SignedCall, TenantId, encode, keys};
 use tess_routing::layout::Rows;
+use tess_routing::{Answer, Router};
 use tess_state::State;
 
 use super::invalid;
@@ -37,9 +37,11 @@ const ORDER_BYTE_GAS: u64 = 4;
 /// It has small order, so no call or signature is ever this key's.
 const NO_DELEGATE: PublicKey = PublicKey([0; 32]);
 
-/// Every key in the directory, with its next nonce for its tenant's manager.
-pub(crate) fn signers(state: &mut State, here: SubnetId) -> BTreeMap<(TenantId, PublicKey), Nonce> {
-    let mut signers = Vec::new();
+/// Every key in the directory, and a peer's later delegate (rule `restore.governors`), with its next nonce for its tenant's manager.
+pub(crate) fn signers(state: &mut State, router: &Router) -> BTreeMap<(TenantId, PublicKey), Nonce> {
+    let here = router.here();
+    let mut signers =
+        Vec::from_iter(router.later_delegation(state).map(|it| (TenantId::OPERATOR, it.delegate)));
     state.read_all(Ownership::PREFIX.into(), |row_key, ownership: Ownership| {
         let tenant = TenantId(row_key.last_chunk().copied().map_or(0, u16::from_be_bytes));
         signers.extend(ownership.signers.keys.into_iter().map(|key| (tenant, key)));

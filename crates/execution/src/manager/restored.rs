@@ -2,7 +2,7 @@
 //!
 //! **`restore.gate`.** A restored subnet has the keys and settings of its backup, which may have been retired since. So while
 //! a restore is suspected, its managers run only the methods that [`passes_gate`] lists. Any other call waits,
-//! since a new disk also raises the suspicion for some blocks, and fails once over f makers have doubted the chain.
+//! since a new disk also raises the suspicion for some blocks, and fails once the restore is certain.
 //!
 //! **`restore.compared`.** `end_restore` ends the suspicion once every peer has answered a question of `realign`, or
 //! the governors have given up on it. Only a peer's present delegate can get that answer. On subnet 0 a census
@@ -15,13 +15,15 @@
 
 use tess_crypto::PublicKey;
 use tess_protocol::catalog::{self, CellName, Member};
-use tess_protocol::directory::{ORDER, Ownership, VETO};
+use tess_protocol::directory::{COMPLETE_RECOVERY, ORDER, Ownership, VETO};
 use tess_protocol::introduction::{CENSUS, Census, INTRODUCE, JOIN, REGISTRAR};
 use tess_protocol::manager::{
-    ANSWER_REALIGN, BARRIER, END_RESTORE, LEARN_FAMILY, PEER_HEIGHT, REALIGN, SUSPEND, Tenant, no_such_tenant,
+    ANSWER_REALIGN, BARRIER, END_RESTORE, LEARN_FAMILY, PEER_HEIGHT, REALIGN, RESUME, SET_FAMILY,
+    SET_PASS_POLICY, SUSPEND, Tenant, no_such_tenant,
 };
 use tess_protocol::restore::{
-    Consulted, Difference, LEARN_MEMBER, LEARN_OWNERS, ORDERS_SKIPPED, OwnersDigest, Part, SET_CLOSED,
+    Consulted, Delegation, Difference, LEARN_MEMBER, LEARN_OWNERS, ORDERS_SKIPPED, OwnersDigest, Part,
+    SET_CLOSED,
 };
 use tess_protocol::{Failure, Proof, SignedCall, SubnetId, TenantId, decode, encode};
 use tess_routing::layout::{Rows, row_bytes};
@@ -32,8 +34,9 @@ use super::tenants::require_peer;
 use super::{census, check_name, invalid};
 use crate::runner::Runner;
 
-/// Rule `restore.gate`. A method that is not named here waits, so a new one is safe by default.
-pub(super) fn passes_gate(call: &SignedCall) -> bool {
+/// Rule `restore.gate`. A method that is not named here waits, so a new one is safe by default. So does an order while the
+/// subnet `is_judging` the restore (rule `restore.governors`).
+pub(super) fn passes_gate(call: &SignedCall, is_judging: bool) -> bool {
     // The governors' lost orders name the delegate and the peers that `realign` needs. A tenant's would let a retired key part its chain.
     const OPERATORS: [&str; 12] = [
         ORDER,
@@ -49,7 +52,27 @@ pub(super) fn passes_gate(call: &SignedCall) -> bool {
         SET_CLOSED,
         END_RESTORE,
     ];
-    gives_no_power(call) || call.cell().tenant == TenantId::OPERATOR && OPERATORS.contains(&call.method())
+    let is_operators = call.cell().tenant == TenantId::OPERATOR && OPERATORS.contains(&call.method());
+    gives_no_power(call) || is_operators && !(is_judging && call.method() == ORDER)
+}
+
+/// Rule `restore.governors`.
+pub(super) fn require_later_delegate(later: Delegation, sender: PublicKey) -> Result<(), Failure> {
+    if sender == later.delegate {
+        return Ok(());
+    }
+    Err(invalid(
+        "this subnet has been restored from before a handover of the governors. Until it has that, it takes orders only from their \
+         present delegate, whose `tess realign` brings it the lost ones",
+    ))
+}
+
+/// Rule `restore.witnessed`. Whether the call can change what `realign` compares. To lose any other is like losing an ordinary call.
+pub(super) fn needs_witnesses(call: &SignedCall) -> bool {
+    matches!(
+        call.method(),
+        ORDER | VETO | COMPLETE_RECOVERY | SET_FAMILY | SET_PASS_POLICY | SUSPEND | RESUME
+    )
 }
 
 fn gives_no_power(call: &SignedCall) -> bool {

@@ -333,7 +333,9 @@ fn a_name_that_a_copied_folder_gave_a_second_cell_is_closed_until_that_is_delete
     };
     let true_one = created(open(&mut net, 1)).cell;
     restore(&mut net, 0, &rows);
+    net.cut_off.insert(1);
     let second = created(open(&mut net, 2)).cell;
+    net.cut_off.clear();
 
     assert_eq!(net.realign(0), [(lots(), Difference::Names)].into());
     assert!(matches!(open(&mut net, 3), Verdict::Refused(_)));

@@ -111,7 +111,7 @@ fn a_skip_ends_the_handover_under_way_and_only_a_higher_order_begins_the_next() 
     (first.block.epoch, first.block.height) = (config.epoch, first.block.height.plus(100));
 
     let host = &mut net.subnets[0];
-    tess_execution::skip_to_epoch(&mut host.state, &config);
+    host.executor.skip_to_epoch(&mut host.state, &config, first.block.height);
     host.twin = None;
     assert!(net.execute(0, first).summary.epoch_rows.next.is_none());
 

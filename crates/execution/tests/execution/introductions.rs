@@ -37,6 +37,7 @@ impl Net {
         let nonce = self.values(cell.subnet.0, keys::nonce(cell, &key(by).public()).into()).pop();
         let call = self.submit(&self.sign_call(by, cell, nonce.unwrap_or_default(), method, args));
         self.block(cell.subnet.0);
+        self.answer_for_a_pause(cell.subnet.0, call);
         if matches!(method, ADMIT | CENSUS | COMPLETE_ADMISSION) {
             self.settle();
         }

@@ -61,9 +61,11 @@ fn an_answer_from_the_lost_time_does_not_end_a_deleted_cells_wait_for_a_new_one(
     net.send(ALICE, wallet, &buy);
     net.round();
     restore(&mut net, 0, &rows);
+    net.cut_off.insert(1);
     let new = net.send(BOB, wallet, &buy);
     net.block(0);
     assert_eq!(net.manage(manager(0, SHOP), DELETE, &encode(&wallet.number)), replied(&()));
+    net.cut_off.clear();
 
     realign_now(&mut net, 0);
     net.settle();

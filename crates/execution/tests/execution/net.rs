@@ -295,6 +295,23 @@ impl Net {
         panic!("the network does not settle");
     }
 
+    /// Rule `restore.witnessed`. If the subnet's last block came after a pause, makes rounds until its peers have had their say, and the
+    /// managing `call` has had its turn.
+    pub(crate) fn answer_for_a_pause(&mut self, subnet: u16, call: CallId) {
+        let awaits_peers = |net: &mut Self| {
+            let (subnets, host) = (net.subnets.len(), &mut net.subnets[usize::from(subnet)]);
+            host.summary.suspects_restore
+                && Router::load(&mut host.state, SubnetId(subnet), subnets).awaits_witnesses()
+        };
+        while awaits_peers(self) {
+            self.round();
+        }
+        let is_held = self.outcomes(call).last().is_some_and(|it| it.verdict == Verdict::Accepted);
+        if is_held && self.subnets[usize::from(subnet)].summary.suspects_restore {
+            self.block(subnet);
+        }
+    }
+
     /// One block on each subnet.
     pub(crate) fn round(&mut self) {
         (0..self.subnets.len() as u16).for_each(|subnet| _ = self.block(subnet));
@@ -340,7 +357,8 @@ impl Net {
                 self.subnets[usize::from(subnet)].parcels.push(parcel);
             }
         }
-        self.now = self.now + BLOCK_INTERVAL;
+        // All subnets share one clock, and a round must not be a pause for any.
+        self.now = self.now + BLOCK_INTERVAL.min(Duration::from_secs(2) / self.subnets.len() as u32);
         let nodes = self.network.subnets[usize::from(subnet)].members.len() as u64;
         let host = &mut self.subnets[usize::from(subnet)];
         let batch = Batch::seal(0, &host.calls, &host.parcels, &host.draws);

@@ -137,7 +137,7 @@ fn a_change_of_module_leaves_the_creators_as_they_are_by_then() {
 
 #[test]
 fn a_home_that_is_restored_to_before_a_new_list_creates_no_second_cell() {
-    // The control: a subnet that is not told of its restore does.
+    // The control: a subnet that is not told of its restore, by its nodes or by a peer, does.
     for (is_told, cells) in [(false, 2), (true, 1)] {
         let mut net = Net::of(2);
         let [house] = net.probes([0]);
@@ -153,6 +153,7 @@ fn a_home_that_is_restored_to_before_a_new_list_creates_no_second_cell() {
         if is_told {
             restore_all_nodes(&mut net, 0, &rows)
         } else {
+            net.cut_off.insert(1);
             restore(&mut net, 0, &rows)
         }
         let calls =

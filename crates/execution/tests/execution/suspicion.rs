@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tess_protocol::{Ancestry, Height, Malformed, NodeIndex, Presence};
+use tess_protocol::manager::END_RESTORE;
+use tess_protocol::{Ancestry, Fork, Height, Malformed, NodeIndex, Presence, TenantId, keys};
 
-use crate::net::Net;
+use crate::net::{Net, OWNER, manager};
 use crate::restores::{backup, restore};
 
 const DOUBT: Height = Height(u64::MAX);
@@ -105,4 +106,20 @@ fn lost_blocks_pass_for_no_ancestors_though_their_maker_ran_on_through_the_resto
         [shared, lost, new].map(|it| present.presence_of_chain(&it, 1)),
         [Presence::Present, Presence::Unknown, Presence::Present]
     );
+}
+
+/// Bug 4640. The operator is quicker than f + 1 makers, or than any that doubts.
+#[test]
+fn a_restore_leaves_one_record_however_soon_it_is_ended() {
+    for makers in [&[(0, VOUCH)][..], &[(0, VOUCH), (1, DOUBT)], &[(0, DOUBT), (1, DOUBT), (2, DOUBT)]] {
+        let mut net = Net::with_nodes(1, 7);
+        let first = net.subnets[0].summary.block.height.next();
+        pause(&mut net, 60);
+        makers.iter().for_each(|maker| _ = blocks(&mut net, [*maker]));
+
+        assert!(net.grants(OWNER, manager(0, TenantId::OPERATOR), END_RESTORE, &()));
+
+        let forks: Vec<Fork> = net.values(0, keys::forks()).pop().unwrap_or_default();
+        assert!(matches!(forks[..], [fork] if (fork.lowest..=fork.highest).contains(&first)), "{forks:?}");
+    }
 }

@@ -922,9 +922,10 @@ fn paced_calls_that_version_7_left_go_on_and_leave_nothing_behind() {
     assert!(places.len() > 100 && !paces.is_empty());
 
     let Host { executor, state, .. } = &mut net.subnets[0];
-    // The ledger ends with three maps of one entry.
+    // The ledger ends with three maps of one entry, and 10 bytes for the witnesses.
     ledger.iter().for_each(|(key, row)| {
-        state.put(key, &[&row[..row.len() - (4 + 6 + 24) - (4 + 6 + 8) - (4 + 2 + 16)], &[0; 8]].concat())
+        state
+            .put(key, &[&row[..row.len() - (4 + 6 + 24) - (4 + 6 + 8) - (4 + 2 + 16) - 10], &[0; 8]].concat())
     });
     let rank = |key: &[u8]| encode(&(false, u64::from_be_bytes(*key.last_chunk().unwrap())));
     places.iter().for_each(|(key, row)| state.put(key, &[&row[..row.len() - 9], &rank(key)].concat()));

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_consensus::{Chain, Record, Step};
-use tess_protocol::{Block, Header, NodeIndex, NodeSet, Subnet, Time};
+use tess_protocol::{Block, Header, Height, NodeIndex, NodeSet, Subnet, Time};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -51,6 +51,8 @@ pub(crate) struct Stranded {
     pub(crate) tip: Option<Header>,
     /// The tip from which this replica has skipped. It goes on reporting that, for the peers that have yet to decide.
     pub(crate) skipped_from: Option<Header>,
+    /// The last first block to which the present state's chain has skipped.
+    pub(crate) skipped_to: Option<Height>,
     /// Each member's last, this replica's too, and when it came.
     reports: BTreeMap<NodeIndex, (Time, StrandedReport)>,
     report_at: Time,
@@ -65,6 +67,7 @@ impl Stranded {
             newest_final,
             tip: None,
             skipped_from: None,
+            skipped_to: None,
             reports: BTreeMap::new(),
             report_at: Time(0),
             agreed_since: None,
@@ -139,7 +142,7 @@ pub(crate) fn newest_final(records: &[Record], nodes: usize) -> Option<Chain> {
 #[cfg(test)]
 mod tests {
     use tess_crypto::{Hash, SecretKey};
-    use tess_protocol::{Addresses, Height, Network, SubnetId};
+    use tess_protocol::{Addresses, Network, SubnetId};
 
     use self::Provenance::{Backup, Chain, NotWaiting};
     use super::*;

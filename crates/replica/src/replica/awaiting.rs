@@ -44,6 +44,7 @@ impl Replica {
             || why.awaits_members() && !awaits_word && self.awaits_nobody(now, why)
         {
             self.joining = None;
+            self.consensus.settle_first_height(None);
         }
     }
 

@@ -29,6 +29,7 @@ use tess_consensus::{Message, SyncRequest};
 use tess_crypto::PublicKey;
 use tess_execution::Summary;
 use tess_failpoints::probe;
+use tess_protocol::api::Phase;
 use tess_protocol::epoch::{EpochChange, Membership};
 use tess_protocol::{
     Block, Certificate, CertifiedSlice, Epoch, Height, Identity, NodeId, NodeIndex, PROTOCOL_VERSION,
@@ -196,6 +197,7 @@ impl Replica {
                 Some(_) => self.replace_subnet(subnet, membership),
             }
         }
+        self.stranded.skipped_to = summary.epoch_rows.skipped_to;
         if let Some(next) = &summary.epoch_rows.next {
             Arc::make_mut(&mut self.directory).note(next);
             let is_ready = self.prepare_for(next, summary.block.height);
@@ -355,7 +357,9 @@ impl Replica {
         self.handover.goes_on_serving = is_next && self.has_recovered();
         self.handover.is_member = false;
         self.stranded.newest_final = self.consensus.newest_final().or(self.stranded.newest_final.take());
-        last.into_iter().for_each(|last| self.finalize_last(now, last, certificate));
+        let asks_peers =
+            self.phase != Phase::Serving && identity.is_some() && change.config.version <= PROTOCOL_VERSION;
+        last.into_iter().for_each(|last| self.finalize_last(now, last, certificate, asks_peers));
         match identity.zip(first) {
             _ if change.config.version > PROTOCOL_VERSION => {}
             Some((identity, first)) => self.join(now, identity, first),
@@ -366,13 +370,13 @@ impl Replica {
     }
 
     /// The certificate may have come before consensus had finalized the block, or long before.
-    fn finalize_last(&mut self, now: Time, last: Block, certificate: Certificate) {
+    fn finalize_last(&mut self, now: Time, last: Block, certificate: Certificate, asks_peers: bool) {
         let (height, own) = (last.height, self.store.newest_block().cloned().unwrap_or_default());
         if height <= self.store.executed_height() {
-            return self.log_handover(own, last, certificate);
+            return self.log_handover(own, last, certificate, asks_peers);
         }
         self.store.finalized(last.clone());
-        self.log_handover(own, last, certificate);
+        self.log_handover(own, last, certificate, asks_peers);
         self.retention.expect(certificate);
         self.lacks_state_of = self.lacks_state_of.map(|lacked| lacked.max(height));
         let (unseen, log_from) = (self.consensus.finalized().next(), self.store.unbroken_from());

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tess_consensus::Message;
 use tess_failpoints::{Failpoint, probe};
 use tess_protocol::api::Phase;
 use tess_protocol::{Batch, BatchId, Certificate, Height, NodeId, NodeIndex, NodeSet, Time};
@@ -79,6 +80,9 @@ impl Replica {
         }
         match message {
             PeerMessage::Consensus(_, message) => {
+                if let Message::SyncResponse(report) = &message {
+                    self.on_last_skip(from, report.skipped_to);
+                }
                 if self.may_hear(&message) {
                     self.consensus.handle(now, from, message)
                 }

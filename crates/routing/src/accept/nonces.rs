@@ -56,6 +56,9 @@ impl BlockContext {
         if cell.is_manager()
             && client != account.terms.owner
             && !self.state.read(&Ownership::key(cell.tenant)).is_some_and(signs)
+            // Rule `restore.governors`.
+            && !(cell.tenant == tess_protocol::TenantId::OPERATOR
+                && self.router.later_delegation(&mut self.state).is_some_and(|it| it.delegate == client))
         {
             return Err(Rejection::NotOwner);
         }

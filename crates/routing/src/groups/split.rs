@@ -243,6 +243,7 @@ impl Router {
             calls_numbered: _,
             outcomes_from: _,
             may_have_room: _,
+            witnesses: _,
         } = counters;
         debug_assert!(
             early.is_empty()

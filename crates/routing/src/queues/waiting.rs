@@ -246,7 +246,7 @@ impl BlockContext {
             // Rules `family.restored` and `restore.gate`.
             let is_held = self.router.suspects_restore
                 && place.cell.is_manager()
-                && (place.is_from_a_cell() || !self.router.knows_restore);
+                && (place.is_from_a_cell() || self.router.is_judging_restore());
             return (!is_held).then_some(Permit::None);
         };
         let must_wait = match (need.origin, self.waiter(handle, number, place)) {

@@ -4,12 +4,13 @@
 //!
 //! | Rest of the key | Value (Borsh) |
 //! |---|---|
-//! | `00` | the head: `sent`, `acknowledged`, `received`, and the stamps last sent, last taken and last freed, each a `u64`; then its own and its peer's report of an outage (`waiting.outage`), each an `Option<u64>`; then the time of the last realignment anywhere. Older heads end early |
+//! | `00` | the head: `sent`, `acknowledged`, `received`, and the stamps last sent, last taken and last freed, each a `u64`; then its own and its peer's report of an outage (`waiting.outage`), each an `Option<u64>`; then the time of the last realignment anywhere; then an `Option` of the number of the governors' handovers, a `u32`, and their delegate's key. Older heads end early |
 //! | `01`, then the slice's number as a big-endian `u64` | `fe ff`, the stamp before and its own, each a `u64`; the maker, a `u8`; the run and the position, each a `u64`; then messages, end to end. Versions 6 to 15 wrote `ff ff` and two dates for stamps, and version 5 only the messages |
 //!
 //! Each message is a [`Message`](crate::Message) in Borsh. Only calls and answers leave their subnet.
 
 pub(crate) mod certified_slice;
+pub(crate) mod governors;
 pub(crate) mod lanes;
 pub(crate) mod liveness;
 pub(crate) mod open_calls;
@@ -17,6 +18,7 @@ pub(crate) mod origins;
 pub(crate) mod outbox;
 pub(crate) mod realign;
 pub(crate) mod stamps;
+pub(crate) mod witnesses;
 
 use std::collections::BTreeMap;
 

@@ -13,6 +13,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_failpoints::Failpoint;
 use tess_protocol::limits::SLICE_BYTES_MAX;
+use tess_protocol::restore::Delegation;
 use tess_protocol::{CertifiedSlice, SubnetId, Time, or_default};
 use tess_state::Witness;
 
@@ -51,6 +52,9 @@ pub struct StreamHead {
     /// Rule `realign.write-off`. The last realignment, of any subnet, that this one has heard of.
     #[borsh(deserialize_with = "or_default")]
     pub realigned_at: Time,
+    /// Rule `restore.governors`.
+    #[borsh(deserialize_with = "or_default")]
+    pub delegation: Option<Delegation>,
 }
 
 /// What one block took of a stream, and how many more slices it was shown to have.
@@ -115,8 +119,10 @@ impl BlockContext {
 
         let before = self.router.streams.get(&source).copied().unwrap_or_default();
         let mut head = before;
+        let has_forgotten = self.has_forgotten(source, &head, &contents.head);
+        self.hear_witness(source, certified.endorsement.header.time, &contents.head, has_forgotten);
         // Rule `slices.stamps`. Its slices are refused too, since they may answer calls that this subnet no longer knows of.
-        if self.has_forgotten(source, &head, &contents.head) {
+        if has_forgotten {
             return self.streams.out_of_line.push(source);
         }
         self.note_realignment(contents.head.realigned_at);
@@ -169,11 +175,16 @@ impl BlockContext {
 
     pub(crate) fn close_streams(&mut self) {
         self.drain_lanes();
+        self.begin_owed_slices();
         self.save_open_calls();
-        let outage = self.router.own_outage();
+        if self.streams.outboxes.is_empty() {
+            return;
+        }
+        let (outage, delegation) = (self.router.own_outage(), self.router.delegation(&mut self.state));
         for (peer, outbox) in std::mem::take(&mut self.streams.outboxes) {
             let head = self.router.streams.entry(peer).or_default();
             (head.outage, head.realigned_at) = (outage, self.router.write_off.realigned_at);
+            head.delegation = delegation;
             self.append_slices(peer, outbox);
             self.save_lanes(peer);
         }

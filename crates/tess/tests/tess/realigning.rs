@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::Value;
 use tess_cluster::{Cluster, Fault, Options};
@@ -32,6 +33,10 @@ impl Site {
         self.forget_heights();
     }
 
+    fn afflict_the_second_subnet(&self, fault: Fault) {
+        self.cluster.apply(SubnetId(1), self.cluster.network().subnets[1].everyone(), fault).unwrap();
+    }
+
     fn go_back(&self) {
         self.restore(&[0], "safe");
         self.start_the_first_subnet();
@@ -42,7 +47,7 @@ fn id(cell: &Value) -> String {
     format!("{}.{}.{}", cell["subnet"], cell["tenant"], cell["number"])
 }
 
-/// The first subnet's folder goes back to before the second has made the lot `vase`. Returns that lot's cell.
+/// The first subnet's folder goes back to before the second has made the lot `vase`, and it stays down. Returns that lot's cell.
 fn put_back_by_copy(site: &Site, is_snapshot: bool) -> String {
     let (data, copy) = (site.cluster.folder().data(node(0)), site.path("copy"));
     site.suffer(&[0], Fault::Kill);
@@ -56,7 +61,6 @@ fn put_back_by_copy(site: &Site, is_snapshot: bool) -> String {
     site.json("call lot/vase bid 500");
     site.suffer(&[0], Fault::Kill);
     fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap();
-    site.start_the_first_subnet();
     first
 }
 
@@ -65,16 +69,68 @@ fn put_back_by_copy(site: &Site, is_snapshot: bool) -> String {
 async fn a_folder_that_is_put_back_by_copy_counts_as_restored() {
     let site = auction().await;
     put_back_by_copy(&site, false);
+    site.afflict_the_second_subnet(Fault::Kill);
+    site.start_the_first_subnet();
 
-    site.expect("deploy lots.wasm --name more --subnet 0", 3, "its operator must first run `tess realign`");
+    site.expect(
+        "deploy lots.wasm --name more --subnet 0 --without-subnet 1",
+        3,
+        "its operator must first run `tess realign`",
+    );
     // The suspicion outlasts a restart.
     site.suffer(&[0], Fault::Kill);
     site.start_the_first_subnet();
+    site.expect(
+        "deploy lots.wasm --name more --subnet 0 --without-subnet 1",
+        3,
+        "its operator must first run `tess realign`",
+    );
+    site.afflict_the_second_subnet(Fault::Start);
+    site.expect("realign 0", 0, "");
+
+    site.expect("call lots open vase", 3, "Taken");
+    site.expect("read lot/vase best", 0, "500");
+}
+
+/// Bug 4003. Nothing on the disk shows it.
+#[tokio::test]
+async fn a_disk_that_goes_back_to_a_snapshot_counts_as_restored() {
+    let site = auction().await;
+    put_back_by_copy(&site, true);
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    site.start_the_first_subnet();
+
     site.expect("deploy lots.wasm --name more --subnet 0", 3, "its operator must first run `tess realign`");
     site.expect("realign 0", 0, "");
 
     site.expect("call lots open vase", 3, "Taken");
     site.expect("read lot/vase best", 0, "500");
+}
+
+/// Bugs 4440 and 4441.
+#[tokio::test]
+async fn retired_governors_give_a_restored_subnet_no_order_and_the_present_ones_need_none_of_their_keys() {
+    let site = auction().await;
+    let [ann] = site.governors(["ann"]);
+    site.back_up("safe");
+    // A folder remembers what it has signed, and the heights that it has seen.
+    let move_key = |from: &str, to: &str| {
+        fs::create_dir(site.path(to)).unwrap();
+        for file in ["operator.key", "network.json"] {
+            fs::copy(site.path(from).join(file), site.path(to).join(file)).unwrap();
+        }
+    };
+    move_key(".tess", "signer");
+    site.draft("width 2", &["signer"]);
+    fs::rename(site.path("order.json"), site.path("retired.json")).unwrap();
+    site.enact(&format!("governors {ann} --delegate {ann}"), &[".tess", "ann"]);
+    site.go_back();
+    move_key("ann", "new");
+
+    site.expect("govern submit retired.json", 1, "only from their present delegate");
+
+    site.expect("realign 0 --dir new", 0, "Subnet 0 takes managing calls");
+    site.expect("suspend 1 --dir new", 0, "");
 }
 
 #[tokio::test]
@@ -97,12 +153,16 @@ async fn a_network_whose_whole_folder_is_copied_suspects_no_restore() {
     site.json("deploy lots.wasm --name more --subnet 0 --dir moved");
 }
 
-/// Bug 4003.
+/// Bug 4003. The only subnet that could tell the first of its snapshot is down.
 #[tokio::test]
 async fn a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted() {
     let site = auction().await;
     let first = put_back_by_copy(&site, true);
+    site.afflict_the_second_subnet(Fault::Kill);
+    site.start_the_first_subnet();
     let second = id(&site.open_lot("vase"));
+    site.afflict_the_second_subnet(Fault::Start);
+    site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
 
     site.expect("read lot/vase best", 1, "both have that name");
     site.expect("realign 0", 3, &format!(r#"Cells {second} and {first} are both member "vase""#));
@@ -165,12 +225,14 @@ async fn a_retired_key_manages_nothing_and_the_present_owner_gets_the_tenant_bac
 async fn the_governors_can_give_up_on_a_peer_that_is_gone() {
     let site = auction().await;
     site.back_up("safe");
-    site.cluster.apply(SubnetId(1), site.cluster.network().subnets[1].everyone(), Fault::Kill).unwrap();
+    site.afflict_the_second_subnet(Fault::Kill);
     site.restore(&[0], "safe");
     fs::write(site.cluster.folder().data(node(0)).join("do-not-wait-for-subnet-1"), "").unwrap();
     site.start_the_first_subnet();
     site.cluster.wait_ready(TIMEOUT, |_, _| ()).unwrap();
 
+    // Rule `restore.governors`. Orders wait that long for a peer that is silent.
+    tokio::time::sleep(Duration::from_secs(10)).await;
     site.expect("realign 0 --timeout 3", 1, "`tess govern propose give-up PEER --subnet 0`");
     site.draft("give-up 1 --subnet 0 --timeout 5", &[".tess"]);
     site.expect("govern submit order.json --timeout 3", 1, "Subnet 0 has taken order 1");

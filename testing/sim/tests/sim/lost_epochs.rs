@@ -9,6 +9,7 @@ use tess_protocol::epoch::EpochChange;
 use tess_protocol::{CellId, Epoch, SubnetId};
 use tess_sim::{SafeCopies, Setup, Sim};
 
+use crate::restores::realign;
 use crate::stories::{SECOND, add, add_at, comes_back};
 
 const ALL: Range<usize> = 0..4;
@@ -128,6 +129,12 @@ fn whenever_the_proof_comes_all_nodes_enter_its_epoch_or_none_does() {
     }
 }
 
+/// Subnet 1 has been told of the lost order (rule `restore.witnessed`), so the streams wait for the operator.
+fn line_up(sim: &mut Sim) {
+    sim.submit_again(0);
+    assert!(realign(sim));
+}
+
 fn assert_waiting(sim: &mut Sim) {
     sim.run_for(30 * SECOND);
     assert!(ALL.into_iter().all(|node| sim.metric(node, "tess_awaits_members") == 1), "{}", sim.describe());
@@ -151,6 +158,7 @@ fn a_restored_subnet_learns_its_epoch_from_another_before_it_saves_a_call() {
         all_serve(&mut sim);
         assert_eq!(epochs(&sim), [Epoch(1); 4]);
         assert_eq!(add(&mut sim, cell, 100), 105);
+        line_up(&mut sim);
         assert_eq!(sim.call::<u64>(far, "run", &add_at(cell)), 106);
         assert_eq!(sim.call::<u64>(cell, "run", &add_at(far)), 1);
     }
@@ -229,6 +237,7 @@ fn it_learns_its_epoch_from_another_subnet_though_a_member_of_the_backup_has_lef
     all_serve(&mut sim);
     assert_eq!(add(&mut sim, cell, 100), 105);
     let far = sim.install_probe(1, 1);
+    line_up(&mut sim);
     assert_eq!(sim.call::<u64>(far, "run", &add_at(cell)), 106);
 }
 
@@ -244,6 +253,7 @@ fn a_lost_chains_proof_misleads_no_other_subnet() {
     let far = sim.install_probe(1, 1);
     sim.restore(ALL, &backup);
     all_serve(&mut sim);
+    line_up(&mut sim);
     assert_eq!(sim.call::<u64>(cell, "run", &add_at(far)), 1);
 
     sim.show_as_stranger([4], &proof);

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tess_consensus::Message;
+use tess_disk::MemoryDisk;
 use tess_protocol::manager::END_RESTORE;
 use tess_protocol::{CellId, SubnetId, TenantId};
-use tess_replica::PeerMessage;
+use tess_replica::{PeerMessage, mark_copied};
 use tess_sim::{Setup, Sim};
 
 use crate::stories::{SECOND, comes_back};
@@ -106,5 +107,45 @@ fn f_makers_that_vouch_neither_hide_a_restore_nor_end_the_suspicion() {
         wipe_in_turn(&mut sim, all.clone());
         assert!(!sim.run_until(20 * SECOND, |sim| suspects(sim, 0)), "seed {seed}");
         restart_all(&mut sim, all);
+    }
+}
+
+fn end_restore(sim: &mut Sim) {
+    let end =
+        sim.begin_call(&sim.operator(), CellId::manager(SubnetId(0), TenantId::OPERATOR), END_RESTORE, &());
+    sim.wait(&end);
+}
+
+fn start_on_copies(sim: &mut Sim, copies: Vec<MemoryDisk>) {
+    for (node, copy) in copies.iter().enumerate() {
+        mark_copied(copy).unwrap();
+        sim.restore([node], copy);
+    }
+    (0..copies.len()).for_each(|node| comes_back(sim, node, 20 * SECOND));
+}
+
+/// Bug 4646. Over f of the copies are from before the subnet's last `end_restore`, and the others from after it.
+#[test]
+fn copies_of_different_ages_count_as_a_restore_until_the_operator_ends_it() {
+    for (seed, nodes) in (0..4).flat_map(|seed| [(seed, 4), (seed, 7)]) {
+        let (mut sim, all, faults) = subnet(seed, nodes);
+        let copy = |sim: &Sim, nodes: Range<usize>| Vec::from_iter(nodes.map(|node| sim.copy_of_disk(node)));
+        sim.kill(all.clone());
+        let (older, moved) = (copy(&sim, 0..faults + 1), copy(&sim, all.clone()));
+        start_on_copies(&mut sim, moved);
+        sim.run_for(10 * SECOND);
+        end_restore(&mut sim);
+        sim.run_for(10 * SECOND);
+        sim.kill(all.clone());
+        let newer = copy(&sim, faults + 1..all.end);
+        sim.run_for(10 * SECOND);
+
+        start_on_copies(&mut sim, older.into_iter().chain(newer).collect());
+
+        sim.run_for(20 * SECOND);
+        assert!(!sim.run_until(20 * SECOND, |sim| !suspects(sim, 0)), "seed {seed}, {nodes} nodes");
+        end_restore(&mut sim);
+        sim.run_for(2 * SECOND);
+        assert!(!sim.run_until(20 * SECOND, |sim| suspects(sim, 0)), "seed {seed}, {nodes} nodes");
     }
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use tess_consensus::Message;
 use tess_disk::Disk;
-use tess_protocol::{CellId, Epoch, Header, Height, NodeSet, SubnetId};
+use tess_protocol::manager::END_RESTORE;
+use tess_protocol::{CellId, Epoch, Header, Height, NodeSet, SubnetId, TenantId};
 use tess_replica::{PeerMessage, WorkerKind};
 use tess_sim::{Setup, Sim};
 
@@ -257,5 +259,80 @@ fn liars_of_different_times_do_not_add_up_to_stop_a_node() {
         sim.meddle(|_| {});
 
         comes_back(&mut sim, last, 10 * SECOND);
+    }
+}
+
+/// Node 3 has stopped at the very end of an epoch, with a count of 490. The others have been restored from before that call, have
+/// skipped to the next epoch, and have saved a call there.
+fn stopped_at_a_last_block(seed: u64, is_resharing: bool) -> (Sim, CellId) {
+    let mut sim = Sim::new(Setup { seed, nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    let saved = sim.status(0).unwrap().finalized.0;
+    assert!(sim.run_until(200 * SECOND, |sim| sim.metric(0, "tess_checkpoint_height") > saved));
+    let (backup, height) = (sim.backup(0), sim.metric(0, "tess_checkpoint_height"));
+    add(&mut sim, cell, 490);
+    // With an even seed, it has logged a mark of the next epoch.
+    sim.meddle(move |sending| {
+        if let PeerMessage::Consensus(Epoch(1), message) = &sending.message
+            && (seed % 2 == 1 || !matches!(message, Message::SyncRequest(_) | Message::SyncResponse(_)))
+        {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    sim.begin_handover(0, is_resharing.then_some(&[]));
+    sim.run_for(10 * SECOND);
+    assert_eq!(sim.known_epoch(3, 0), Epoch(1));
+    sim.kill(0..4);
+    sim.meddle(|_| {});
+
+    sim.allow_second_final_block();
+    sim.forget_history(SubnetId(0), Height(height).next());
+    sim.allow_halt(3);
+    backup.open("do-not-wait-for-0.3").unwrap();
+    sim.restore(0..3, &backup);
+    (0..3).for_each(|node| comes_back(&mut sim, node, 30 * SECOND));
+    assert_eq!(add(&mut sim, cell, 7), 7);
+    (sim, cell)
+}
+
+/// What was left of bug 4463. The other chain's blocks follow the node's own, hash by hash, and may lead to a further epoch.
+#[test]
+fn a_lost_chain_is_brought_back_from_a_disk_that_stopped_at_the_last_block_of_an_epoch() {
+    for (seed, milliseconds) in (0..).zip([30_000; 4].into_iter().chain([5_000; 4])) {
+        for is_resharing in [false, true] {
+            println!("seed {seed}, {is_resharing}");
+            let (mut sim, cell) = stopped_at_a_last_block(seed, is_resharing);
+            let (before, copies) = (replay_alone(&mut sim), sim.safe_copies());
+            if seed % 4 >= 2 {
+                sim.submit_again(0);
+                let end = sim.begin_call(
+                    &sim.operator(),
+                    CellId::manager(SubnetId(0), TenantId::OPERATOR),
+                    END_RESTORE,
+                    &(),
+                );
+                sim.wait(&end);
+                sim.begin_handover(0, Some(&[]));
+                sim.run_for(10 * SECOND);
+                assert_eq!(sim.known_epoch(0, 0), Epoch(2));
+            }
+            hold_offers_back(&mut sim, 6 * SECOND);
+            sim.start([3]);
+            let halts = sim.run_until(Duration::from_millis(milliseconds), |sim| !sim.halts(3).is_empty());
+            assert!(halts || milliseconds < 6_000, "{}", sim.describe());
+
+            sim.kill(0..4);
+            sim.meddle(|_| {});
+            sim.put_back(0..4, &copies);
+            assert_eq!(replay_alone(&mut sim), before, "its log has the other chain's blocks");
+            sim.forget_history(SubnetId(0), Height(1));
+            let copy = sim.copy_of_disk(3);
+            copy.open("restored").unwrap();
+            sim.restore(0..3, &copy);
+            sim.start([3]);
+
+            (0..4).for_each(|node| comes_back(&mut sim, node, 20 * SECOND));
+            assert_eq!(add(&mut sim, cell, 1), 491);
+        }
     }
 }
