@@ -1684,3 +1684,7 @@ Nobody but their author has checked these changes yet.
 | `grants`, in the tests of execution | After a pause it makes rounds until the peers have answered, so that no refusal is merely a wait |
 | Their clock | In networks of over 20 subnets a round now takes 2 s, and not 100 ms for each subnet |
 | `paced_calls_that_version_7_left…` | It cuts 10 more bytes off the ledger |
+
+## Beside rule `epoch.ready`
+
+[Bug 756](bugs/bug-756-activation-without-shares.md#the-second-fix)'s open test demanded that execution refuses the activation. The fix accepts it, and has the members wait. Its replacement makes the same call on real processes, and demands that the subnet goes on serving.

@@ -97,7 +97,10 @@ impl Epochs {
     /// The change that is under way, if any, and who must act next.
     pub fn describe(&self, unready: &[NodeId]) -> Option<String> {
         if let Some(next) = &self.activated {
-            return Some(format!("the handover to epoch {} has been activated", next.epoch));
+            return Some(format!(
+                "the handover to epoch {} has been activated, and begins once n - f members are ready",
+                next.epoch
+            ));
         }
         let PendingChange { epoch, change } = self.pending.as_ref()?;
         let (what, step) = match change {

@@ -29,10 +29,7 @@ pub fn order(order: &Order) -> String {
             seats(&founding.membership.members)
         ),
         Action::NextEpoch { only_on, change: None } => {
-            format!(
-                "On {}, call off any change of members or version that has not been activated.",
-                place(*only_on)
-            )
+            format!("On {}, call off any change of members or version that has not begun.", place(*only_on))
         }
         Action::NextEpoch { only_on, change: Some(next) } => format!(
             "On {}, {}\nAny one governor or their delegate can then activate that, which cannot be undone.",

@@ -30,7 +30,7 @@ use crate::{
     decode, encode,
 };
 
-/// A method of the operator's manager, for any one governor or the delegate. Takes an [`Activation`], and cannot be undone.
+/// A method of the operator's manager, for any one governor or the delegate. Takes an [`Activation`].
 pub const ACTIVATE: &str = "activate";
 
 /// Of a member's name, and of each of its addresses.
@@ -176,6 +176,8 @@ impl EpochConfig {
     pub const KEY: [u8; 2] = [DIRECTORY, 3];
     /// The row of the next, from its activation until the last block of the present one.
     pub const NEXT_KEY: [u8; 2] = [DIRECTORY, 4];
+    /// Rule `epoch.called-off`. The row with the time of this epoch's last activation, and with the configurations that have been called off.
+    pub const ACTIVATIONS_KEY: [u8; 2] = [DIRECTORY, 25];
     /// Rule `epoch.skipped`. The row with the height of the last first block to which the chain has skipped.
     pub const SKIPPED_KEY: [u8; 2] = [DIRECTORY, 23];
 

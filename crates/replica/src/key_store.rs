@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tess_protocol::epoch::{EpochChange, Membership};
-use tess_protocol::{Identity, Subnet, SubnetId};
+use tess_protocol::{Identity, NextEpoch, Subnet, SubnetId};
 
 use crate::job::JobResult;
 
@@ -36,6 +36,8 @@ pub(crate) enum KeyTask {
     Enter(Arc<EpochChange>, Box<Subnet>),
     /// Rule `epoch.checked`. Only says whether there are secrets for this epoch.
     FindShares(Box<Subnet>),
+    /// Rule `epoch.ready`. The same for the epoch that has been activated.
+    CheckShares(NextEpoch, Box<Subnet>),
     EraseBefore(Box<Subnet>),
     KeepSubnet(SubnetId, Box<Membership>),
     ReplaceSubnet(SubnetId, Box<Membership>),
@@ -64,6 +66,10 @@ impl KeyTask {
             Self::FindShares(subnet) => {
                 let found = store.identity(&subnet).inspect_err(|error| tracing::error!("{error}"));
                 Some(JobResult::SharesFound(subnet.epoch, found.ok().map(|it| it.is_some())))
+            }
+            Self::CheckShares(next, subnet) => {
+                let found = store.identity(&subnet).inspect_err(|error| tracing::error!("{error}"));
+                Some(JobResult::SharesChecked(next, found.is_ok_and(|it| it.is_some())))
             }
             Self::KeepSubnet(subnet, membership) => {
                 let error = store.keep_subnet(subnet, &membership).err()?;

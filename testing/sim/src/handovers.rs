@@ -206,6 +206,13 @@ impl Sim {
         self.send(&self.operator(), call)
     }
 
+    /// Orders that the handover which has been begun is called off, and waits for the answer.
+    pub fn call_off_handover(&mut self, subnet: u16) -> Receipt {
+        let id = SubnetId(subnet);
+        let order = self.send_order(id, Action::NextEpoch { only_on: Some(id), change: None });
+        self.wait(&order)
+    }
+
     /// Gives a subnet that has been restored from before its first order all of them again.
     pub fn submit_again(&mut self, subnet: u16) {
         for call in self.ordered(SubnetId(subnet)).calls.clone() {

@@ -23,10 +23,10 @@ use crate::{Chain, Timing};
 const UNPACED_ROUNDS: u64 = 3;
 
 impl Consensus {
-    /// The epoch whose activation this node has executed. It makes a last block itself only once it `is_ready`.
-    pub fn set_next_epoch(&mut self, next: NextEpoch, is_ready: bool) {
-        // A replay comes upon the activations of epochs that have begun.
-        self.next_epoch = Some(next).filter(|next| next.epoch > self.epoch());
+    /// The epoch whose activation this node has executed, and for which enough members are ready. It makes a last block itself only
+    /// once it `is_ready`.
+    pub fn set_next_epoch(&mut self, next: Option<NextEpoch>, is_ready: bool) {
+        self.next_epoch = next;
         self.is_ready_to_end = is_ready;
     }
 

@@ -6,34 +6,60 @@
 //! member, so a dated order for one fails if another has been activated since its date. It could give a leaver
 //! its seat back.
 //!
-//! **`epoch.activated`.** Any governor then activates the order, for good. To activate a roster, it must
+//! **`epoch.activated`.** Any governor then activates the order. To activate a roster, it must
 //! bring the new threshold keys under the signatures of all n next members, with the certifying key
 //! unchanged.
+//!
+//! **`epoch.called-off`.** The members may never be ready (`epoch.ready`). So after a minute, a later order calls an activation off. Makers
+//! and voters that have yet to execute that order may end the epoch all the same, so the state keeps what was called off, and
+//! enters whichever epoch its last block names.
 //!
 //! **`subnet.added`.** An order adds the subnet with the next free number, with the keys that all of its
 //! members have signed. Execution counts subnets by its own state, so until it has taken that order a call to
 //! the new one fails like any to a missing cell.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tess_protocol::directory::Ownership;
 use tess_protocol::epoch::{
     Activation, BadChange, Change, EpochConfig, Membership, PendingChange, Resharing,
 };
 use tess_protocol::introduction::SubnetGenesis;
 use tess_protocol::stamp::{OrderDate, Setting};
-use tess_protocol::{Block, Epoch, Height, Network, PROTOCOL_VERSION, Subnet, SubnetId, TenantId};
+use tess_protocol::{
+    Block, Epoch, EpochEnd, Height, Network, PROTOCOL_VERSION, Subnet, SubnetId, TenantId, Time,
+};
 use tess_routing::layout::Rows;
 use tess_state::State;
 
 use super::orders::SIGNATURE_GAS;
 use crate::runner::Runner;
 
+/// An order that comes sooner was meant to follow the handover.
+const UNDER_WAY_FOR: Duration = Duration::from_mins(1);
+
+/// The row under [`EpochConfig::ACTIVATIONS_KEY`].
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Activations {
+    last_at: Time,
+    called_off: Vec<EpochConfig>,
+}
+
+impl Activations {
+    fn read(state: &mut State) -> Self {
+        state.read(&EpochConfig::ACTIVATIONS_KEY).unwrap_or_default()
+    }
+}
+
 /// What the replica must know of the directory. Only the operator's manager, a last block and a skip change it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EpochRows {
     /// The epoch that has been activated, until the last block of the present one.
     pub next: Option<EpochConfig>,
+    /// Rule `epoch.called-off`. Those that were activated before it in the present epoch.
+    pub called_off: Vec<EpochConfig>,
     /// The subnets after those of the network file.
     pub added: Vec<Membership>,
     /// Rule `epoch.skipped`. The height of the last first block to which the chain has skipped.
@@ -46,6 +72,7 @@ impl EpochRows {
         state.read_all(Membership::ADDED_PREFIX.into(), |_, membership| added.push(membership));
         Arc::new(Self {
             next: state.read(&EpochConfig::NEXT_KEY),
+            called_off: Activations::read(state).called_off,
             added,
             skipped_to: state.read(&EpochConfig::SKIPPED_KEY),
         })
@@ -54,18 +81,23 @@ impl EpochRows {
 
 /// The state after a last block already names the next epoch as the present one, so whoever has that state can enter it.
 pub(crate) fn end_epoch(state: &mut State, block: &Block) {
-    if block.end.is_reached()
-        && let Some(next) = state.read::<EpochConfig>(&EpochConfig::NEXT_KEY)
-    {
-        state.write(&EpochConfig::KEY, &next);
-        state.delete(&EpochConfig::NEXT_KEY);
+    let EpochEnd::Last(named) = block.end else { return };
+    let mut configs =
+        state.read(&EpochConfig::NEXT_KEY).into_iter().chain(Activations::read(state).called_off);
+    if let Some(next) = configs.find(|it: &EpochConfig| it.epoch == named.epoch) {
+        enter(state, &next);
     }
+}
+
+fn enter(state: &mut State, config: &EpochConfig) {
+    state.write(&EpochConfig::KEY, config);
+    state.delete(&EpochConfig::NEXT_KEY);
+    state.delete(&EpochConfig::ACTIVATIONS_KEY);
 }
 
 pub(crate) fn skip_to_epoch(state: &mut State, config: &EpochConfig, first: Height) {
     state.write(&EpochConfig::SKIPPED_KEY, &first);
-    state.write(&EpochConfig::KEY, config);
-    state.delete(&EpochConfig::NEXT_KEY);
+    enter(state, config);
     state.delete(&PendingChange::KEY);
 }
 
@@ -78,10 +110,13 @@ impl Runner<'_> {
         date: Option<&OrderDate>,
         change: Option<Change>,
     ) -> Result<(), BadChange> {
-        if let Some(next) = self.ctx().state.read::<EpochConfig>(&EpochConfig::NEXT_KEY) {
+        if let Some(next) = self.ctx().state.read::<EpochConfig>(&EpochConfig::NEXT_KEY)
+            && self.ctx().time().since(Activations::read(&mut self.ctx().state).last_at) < UNDER_WAY_FOR
+        {
             return Err(BadChange::UnderWay(next.epoch));
         }
         let Some(change) = change else {
+            self.call_off_activation();
             self.ctx().state.delete(&PendingChange::KEY);
             return Ok(());
         };
@@ -96,10 +131,27 @@ impl Runner<'_> {
             return Err(BadChange::Outdated);
         }
         change.check(&present, PROTOCOL_VERSION)?;
+        self.call_off_activation();
         let pending = PendingChange { epoch: Epoch(order as u32), change };
         let bytes = self.ctx().state.write(&PendingChange::KEY, &pending);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);
         Ok(())
+    }
+
+    /// Rule `epoch.called-off`.
+    fn call_off_activation(&mut self) {
+        if let Some(next) = self.ctx().state.read(&EpochConfig::NEXT_KEY) {
+            self.ctx().state.delete(&EpochConfig::NEXT_KEY);
+            self.change_activations(|it| it.called_off.push(next));
+        }
+    }
+
+    fn change_activations(&mut self, change: impl FnOnce(&mut Activations)) {
+        let ctx = self.ctx();
+        let mut activations = Activations::read(&mut ctx.state);
+        change(&mut activations);
+        let bytes = ctx.state.write(&EpochConfig::ACTIVATIONS_KEY, &activations);
+        ctx.charge_row(TenantId::OPERATOR, bytes);
     }
 
     /// Rule `epoch.activated`.
@@ -130,6 +182,8 @@ impl Runner<'_> {
             _ => return Err(BadChange::OtherCeremony),
         };
         self.ctx().state.delete(&PendingChange::KEY);
+        let now = self.ctx().time();
+        self.change_activations(|it| it.last_at = now);
         let bytes = self.ctx().state.write(&EpochConfig::NEXT_KEY, &next);
         self.ctx().charge_row(TenantId::OPERATOR, bytes);
         Ok(())

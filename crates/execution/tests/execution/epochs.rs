@@ -51,14 +51,28 @@ fn an_order_cannot_change_the_seats_replace_over_f_reuse_a_key_or_go_back() {
     assert_invalid(net.activate(4, None), "not waiting");
 }
 
-/// What is left of bug 756. Only `tess` asks the members whether they are ready.
+/// Rule `epoch.called-off`. The last block is of the second activation, or of the first, by a maker that has not seen it called off.
 #[test]
-#[should_panic(expected = "bug 756")]
-fn one_governor_cannot_activate_a_release_that_no_member_has_staged() {
-    let mut net = Net::with_nodes(1, 4);
-    assert_eq!(net.order_change(Some(Change::Version(PROTOCOL_VERSION + 1))), done());
+fn an_activation_that_has_waited_a_minute_is_replaced_and_the_last_block_decides() {
+    for is_late in [false, true] {
+        let (mut net, upgrade) = (Net::of(1), Some(Change::Version(PROTOCOL_VERSION + 1)));
+        let activate = |net: &mut Net, order| {
+            assert_eq!(net.order_change(upgrade.clone()), done());
+            assert_eq!(net.activate(order, None), Verdict::Replied(Vec::new()));
+            net.subnets[0].summary.epoch_rows.next.clone().unwrap()
+        };
+        let first = activate(&mut net, 1);
+        net.wait(60);
+        let second = activate(&mut net, 2);
+        assert_eq!(net.subnets[0].summary.epoch_rows.called_off, std::slice::from_ref(&first));
 
-    assert!(matches!(net.activate(1, None), Verdict::Failed(_)), "bug 756");
+        let (named, mut last) = (if is_late { first } else { second }, net.make_block(0));
+        last.block.end = tess_protocol::EpochEnd::Last(named.announcement());
+        let rows = net.execute(0, last).summary.epoch_rows;
+
+        assert!(rows.next.is_none() && rows.called_off.is_empty());
+        assert_eq!(net.values::<EpochConfig>(0, EpochConfig::KEY.into()), [named]);
+    }
 }
 
 #[test]

@@ -198,10 +198,8 @@ impl Replica {
             }
         }
         self.stranded.skipped_to = summary.epoch_rows.skipped_to;
-        if let Some(next) = &summary.epoch_rows.next {
-            Arc::make_mut(&mut self.directory).note(next);
-            let is_ready = self.prepare_for(next, summary.block.height);
-            self.consensus.set_next_epoch(next.announcement(), is_ready);
+        for config in summary.epoch_rows.next.iter().chain(&summary.epoch_rows.called_off) {
+            Arc::make_mut(&mut self.directory).note(config);
         }
     }
 

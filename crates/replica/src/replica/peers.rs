@@ -140,6 +140,7 @@ impl Replica {
                 self.show_epochs(from);
             }
             PeerMessage::Stranded(_, report) => self.on_stranded(now, from, *report),
+            PeerMessage::Ready(config) => self.on_ready(now, from, config),
             PeerMessage::Stalled => self.catch_up.receive_stalled(now, from),
             PeerMessage::Slowed(rate) => self.flow.receive_call_rate(now, from, rate),
             PeerMessage::Snapshots(offers) => {

@@ -8,8 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tess_protocol::epoch::EpochConfig;
-use tess_protocol::{Height, NodeIndex, PROTOCOL_VERSION, Time};
+use tess_protocol::{Height, NextEpoch, NodeIndex, PROTOCOL_VERSION, Time};
 
 use super::Replica;
 use crate::Preparations;
@@ -31,22 +30,17 @@ pub(super) struct Release {
     pub(super) served_at: Time,
     /// Rule `epoch.left-behind`.
     pub(super) left_behind: Option<LeftBehind>,
-    /// Where this replica found a new version activated.
-    activated_at: Option<Height>,
     /// Whether the last block of this version is known.
     has_ended: bool,
 }
 
 impl Replica {
-    /// Whether this replica should end its epoch for the `next` one, as of the state at `height`. Calls will wait for the
-    /// checkpoint of the last block, so before a new version it first writes what has changed so far.
-    pub(super) fn prepare_for(&mut self, next: &EpochConfig, height: Height) -> bool {
-        if next.version <= PROTOCOL_VERSION {
-            return true;
+    /// Calls will wait for the checkpoint of the last block, so before a new version the replica first writes what has changed up
+    /// to the activation at this `height`.
+    pub(super) fn checkpoint_before(&mut self, next: NextEpoch, height: Height) {
+        if next.version > PROTOCOL_VERSION {
+            self.out.state(StateTask::Checkpoint(height));
         }
-        let activated_at = *self.release.activated_at.get_or_insert(height);
-        self.out.state(StateTask::Checkpoint(activated_at));
-        self.retention.durable() >= activated_at
     }
 
     /// The next release discards the log. So a replica waits for its checkpoint of the last block, unless it cannot reach that block

@@ -5,12 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use futures_util::{SinkExt, StreamExt};
+use tess_client::{Client, ConnectionPool};
 use tess_cluster::Fault;
 use tess_crypto::SecretKey;
 use tess_protocol::api::{Rejection, Request, Response};
-use tess_protocol::{Call, Nonce, PROTOCOL_VERSION, decode, encode};
+use tess_protocol::epoch::{ACTIVATE, Activation};
+use tess_protocol::{Call, CellId, Epoch, Nonce, PROTOCOL_VERSION, TenantId, Verdict, decode, encode};
 
-use crate::net::{TESS, TIMEOUT, eventually, node};
+use crate::net::{SUBNET, TESS, TIMEOUT, eventually, node};
 use crate::site::{Leashed, Site, options};
 
 pub(crate) fn order(site: &Site, proposal: &str) {
@@ -258,6 +260,26 @@ async fn a_staged_program_of_another_version_does_not_count_and_the_order_can_be
     // Bug 2232. Only the release that the network runs counts as activated.
     site.expect(&format!("govern activate --release {next}"), 1, "does not wait for protocol version");
     site.expect(&format!("govern activate --release {PROTOCOL_VERSION}"), 0, "Subnet 0 has entered");
+}
+
+/// Bug 756. The governor calls the manager itself, so nothing has asked the members.
+#[tokio::test]
+async fn one_governor_stops_no_subnet_by_activating_a_release_that_no_member_has_staged() {
+    let site = Site::with_counter(options()).await;
+    let folder = site.cluster.folder();
+    order(&site, &format!("release {}", PROTOCOL_VERSION + 1));
+    let pool = ConnectionPool::new(folder.network().clone(), Default::default()).unwrap();
+    let (governor, manager) =
+        (Client::new(folder.operator().unwrap()), CellId::manager(SUBNET, TenantId::OPERATOR));
+
+    let activation = encode(&Activation { epoch: Epoch(1), resharing: None });
+    let receipt = pool.call(&governor, manager, ACTIVATE, &activation).await.unwrap();
+
+    assert_eq!(receipt.verdict, Verdict::Replied(Vec::new()));
+    let warning = async || fs::read_to_string(folder.log(node(0))).unwrap().find("waits until n - f members");
+    eventually("the warning", warning).await;
+    assert_eq!(site.add(1), 1);
+    site.expect("status", 0, "begins once n - f members are ready");
 }
 
 /// Bug 4244. A roster names every member, so one from before a change of members would undo that.

@@ -410,3 +410,30 @@ fn a_node_whose_key_folder_fails_at_a_handover_enters_the_epoch_once_it_works() 
         assert_eq!(add(&mut sim, cell, 1), 2);
     }
 }
+
+/// Bug 756. Over f members have lost their new shares when a governor activates the roster, and one of them gets them back later.
+#[test]
+fn an_activation_waits_for_the_members_shares_while_the_subnet_serves_and_can_be_called_off() {
+    for (seed, (nodes, is_called_off)) in (0..).zip([(4, false), (4, true), (7, false), (7, true)]) {
+        let mut sim = Sim::new(Setup { seed, nodes, real_signatures: false, ..Setup::default() });
+        let (cell, unready) = (sim.install_probe(0, 1), 0..usize::from(nodes - 1) / 3 + 1);
+        let without = sim.safe_copies();
+        sim.begin_handover(0, Some(&[]));
+        let with = sim.safe_copies();
+        sim.kill(unready.clone());
+        sim.put_back(unready.clone(), &without);
+        sim.start(unready);
+
+        sim.run_for(80 * SECOND);
+
+        assert_eq!((add(&mut sim, cell, 1), sim.known_epoch(0, 0)), (1, Epoch::FIRST));
+        if is_called_off {
+            sim.call_off_handover(0);
+        }
+        sim.kill([0]);
+        sim.put_back([0], &with);
+        sim.start([0]);
+        sim.run_for(20 * SECOND);
+        assert_eq!((add(&mut sim, cell, 1), sim.known_epoch(0, 0)), (2, Epoch((!is_called_off).into())));
+    }
+}

@@ -89,7 +89,7 @@ enum Proposal {
         /// The protocol version, as the new release's `tess --version` shows it
         protocol: u16,
     },
-    /// Governors: call off an order for members or a release that has not been activated
+    /// Governors: call off an order for members or a release that has not been activated, or has waited a minute for the members
     CancelChange {
         /// Only on this subnet [default: on each]
         #[arg(long)]
