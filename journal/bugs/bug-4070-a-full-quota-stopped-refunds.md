@@ -11,6 +11,6 @@ With the other alignment of the padding, an old test showed that an unclear char
 
 **Cost.** About 210 bytes for each ticket that is ordered, which is 105 MB for the largest venue.
 
-**What is left.** Tickets from before version 18 have no such share. Each `restore` leaves a nonce for good, so no fixed room lasts for ever.
+**What is left.** Tickets from before version 18 have no such share. Each `restore` leaves a nonce for good, so no fixed room lasts for ever. Each buyer who orders [now has room for one](bug-870-restore-kept-passkeys.md#room-of-ones-own).
 
 **The test of what is left** is `a_full_store_does_not_run_out_of_the_room_that_all_share`, which uses up the shared room with restores, and not with old tickets.

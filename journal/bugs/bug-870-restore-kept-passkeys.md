@@ -12,4 +12,13 @@
 
 **Cost.** A restored buyer who had a passkey adds it again.
 
-**The test of what is left** is `a_full_store_takes_every_sign_in`.
+## Room of one's own
+
+A full store lent sign-ins 64 KiB in all, so one buyer could use up everyone's, and a lost device's codes then stayed good. Each order now stores a row of padding for its buyer, which only a sign-in or a restore of that account frees. It is used once the loans have run out, since those are made up for while the store has room.
+
+**Test.** `a_full_store_lets_each_buyer_with_tickets_change_devices_whatever_others_have_used`.
+
+**Cost.** About 230 bytes for each buyer who orders, which is 115 MB if each of the largest venue's tickets has its own buyer.
+
+**What is left.** A buyer's second change of device without an order in between, and orders from before version 20. Each new key leaves a nonce for good, so no fixed room takes every sign-in.
+A sign-in could void the old codes and keep no room for that nonce. But its buyer could then make no new codes, and would be shut out for having opened a second device. `a_full_store_takes_every_sign_in` is expected to fail.

@@ -205,6 +205,10 @@ export interface EventCell {
       key: Uint8Array;
       value: bigint;
     };
+    holder_padding: {
+      key: number;
+      value: Uint8Array;
+    };
     holders: {
       key: Uint8Array;
       value: number;
@@ -298,6 +302,7 @@ export const EventCell: Described<EventCell> = [
   {"kind":"map","name":"gates","key":{"array":["u8",32]},"value":"string","named":{"key":{"array":["u8",32]},"value":"string"}},
   {"kind":"map","name":"given_ms","key":"u32","value":"u64","named":{"key":"u32","value":"u64"}},
   {"kind":"map","name":"held_since","key":{"array":["u8",32]},"value":"u64","named":{"key":{"array":["u8",32]},"value":"u64"}},
+  {"kind":"map","name":"holder_padding","key":"u32","value":"raw","named":{"key":"u32","value":"raw"}},
   {"kind":"map","name":"holders","key":{"array":["u8",32]},"value":"u32","named":{"key":{"array":["u8",32]},"value":"u32"}},
   {"kind":"map","name":"nonce_padding","key":{"array":["u8",32]},"value":"raw","named":{"key":{"array":["u8",32]},"value":"raw"}},
   {"kind":"map","name":"orders","key":{"tuple":["u32","u32"]},"value":{"struct":[["time_us","u64"],["section","u16"],["price","u32"],["payment",{"enum":[["Pending",{"tuple":[]}],["Paid",{"tuple":[]}],["Declined",{"tuple":[]}]]}],["coded_by",{"array":["u8",32]}],["tickets",{"list":{"struct":[["seat",{"option":"u32"}],["code_hash",{"array":["u8",32]}],["admission",{"option":{"struct":[["gate","string"],["time_us","u64"]]}}],["refund",{"option":{"enum":[["Pending",{"tuple":[]}],["Refunded",{"tuple":[]}],["Rejected",{"tuple":[]}]]}}]]}}]]},"named":{"key":{"tuple":["u32","u32"]},"value":{"struct":[["Order",{"struct":[["time_us","u64"],["section","u16"],["price","u32"],["payment",{"struct":[["Payment",{"enum":[["Pending",{"tuple":[]}],["Paid",{"tuple":[]}],["Declined",{"tuple":[]}]]}]]}],["coded_by",{"array":["u8",32]}],["tickets",{"list":{"struct":[["Ticket",{"struct":[["seat",{"option":"u32"}],["code_hash",{"array":["u8",32]}],["admission",{"option":{"struct":[["Admission",{"struct":[["gate","string"],["time_us","u64"]]}]]}}],["refund",{"option":{"struct":[["RefundState",{"enum":[["Pending",{"tuple":[]}],["Refunded",{"tuple":[]}],["Rejected",{"tuple":[]}]]}]]}}]]}]]}}]]}]]}}},

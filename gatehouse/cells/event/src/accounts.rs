@@ -80,7 +80,7 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
     account.recent_sign_ins_us.retain(|time_us| now_us - time_us < HOUR_US);
     require(account.recent_sign_ins_us.len() < SIGN_INS_AN_HOUR, Refusal::TooManySignIns)?;
     account.recent_sign_ins_us.push(now_us);
-    reserve::lend_for_sign_in();
+    reserve::lend_for_sign_in(buyer);
     change_passkeys(buyer, |passkeys, site| passkeys.sign_in(site, session, &approval))?;
     hand_over(buyer, account, session)
 }
@@ -90,7 +90,7 @@ pub fn sign_in(buyer: u32, session: PublicKey, approval: Approval) -> Result<(),
 pub fn restore(buyer: u32, holder: PublicKey) -> Result<(), Refusal> {
     require(is_organiser(), Refusal::Forbidden)?;
     PASSKEYS.remove(&buyer);
-    reserve::take_out(reserve::NEW_KEY_BYTES);
+    reserve::lend_for_restore(buyer);
     hand_over(buyer, Account { recent_sign_ins_us: Vec::new(), ..Account::get(buyer)? }, holder)
 }
 

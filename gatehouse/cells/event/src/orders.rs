@@ -105,6 +105,7 @@ pub fn order(
     require(account.tickets <= terms.tickets_per_buyer.into(), Refusal::Limit)?;
     venue::take(section_id, offer.layout, &Vec::from_iter(tickets.iter().map(|(seat, _)| *seat)))?;
     reserve::keep_for(tickets.len() as u32, refunds::bytes_for_one(&terms));
+    reserve::keep_for_holder(buyer);
 
     let ticket = |(seat, code_hash)| Ticket { seat, code_hash, admission: None, refund: None };
     let (time_us, tickets) = (cell::time_us(), tickets.into_iter().map(ticket).collect());

@@ -5,7 +5,7 @@
 
 use tess_cell::prelude::*;
 
-/// It holds what no ticket has a share for: gates, restored accounts, and the refunds of tickets from before protocol version 18.
+/// It holds what no order has a share for: gates, further changes of an account's holder, and the refunds of tickets from before protocol version 18.
 pub(crate) const SWEEP_BYTES: u32 = 128 << 10;
 /// What an admission adds to its order, at most.
 const ADMISSION_BYTES: u32 = 60;
@@ -37,6 +37,10 @@ pub const PADDING: Map<u32, Raw> = Map::new("padding");
 /// Padding for each gate or new holder of an account that has yet to call. A full tenant takes a key's first call only if that frees the room for its nonce.
 #[stored]
 pub const NONCE_PADDING: Map<PublicKey, Raw> = Map::new("nonce_padding");
+
+/// By buyer, padding that each order renews. Only a change of that account's holder frees it, so no other buyer can use it up.
+#[stored]
+pub const HOLDER_PADDING: Map<u32, Raw> = Map::new("holder_padding");
 
 /// In bytes of padding.
 #[data]
@@ -70,14 +74,36 @@ pub(crate) fn refill() {
     }
 }
 
+/// With its row's overhead, it also holds the caller's nonce.
+pub(crate) fn keep_for_holder(buyer: u32) {
+    HOLDER_PADDING.insert(&buyer, &Raw(vec![0; SIGN_IN_BYTES as usize]));
+}
+
 /// A sign-in voids a lost device's codes, so it should work in a full store. But buyers can make many, so they get only so much.
-pub(crate) fn lend_for_sign_in() {
-    match RESERVE.get() {
-        Some(reserve) if reserve.wanted.saturating_sub(reserve.held) < LENT_BYTES_MAX => {
-            take_out(SIGN_IN_BYTES)
-        }
-        _ => refill(),
+pub(crate) fn lend_for_sign_in(buyer: u32) {
+    if can_lend() {
+        take_out(SIGN_IN_BYTES);
+    } else if !release_for_holder(buyer) {
+        refill();
     }
+}
+
+pub(crate) fn lend_for_restore(buyer: u32) {
+    if can_lend() || !release_for_holder(buyer) {
+        take_out(NEW_KEY_BYTES);
+    }
+}
+
+/// Loans come before a buyer's own padding, since joins and orders make up for them while the store has room.
+#[inline(never)]
+fn can_lend() -> bool {
+    RESERVE.get().is_some_and(|it| it.wanted.saturating_sub(it.held) < LENT_BYTES_MAX)
+}
+
+/// Returns whether any was kept.
+#[inline(never)]
+fn release_for_holder(buyer: u32) -> bool {
+    HOLDER_PADDING.get(&buyer).inspect(|_| HOLDER_PADDING.remove(&buyer)).is_some()
 }
 
 /// For a refund that has ended, which freed `bytes` and so many tickets. What was kept for those stays, if the reserve is short.

@@ -169,6 +169,43 @@ fn a_full_store_takes_some_sign_ins_and_still_the_organisers_calls() {
     net.call(&User::owner(), refund::call(cell, &0, &0, &0)).unwrap();
 }
 
+/// Bugs 870 and 4070. One buyer first uses up all that sign-ins may borrow. Restores then need several times the room that all share.
+#[test]
+fn a_full_store_lets_each_buyer_with_tickets_change_devices_whatever_others_have_used() {
+    const BUYERS: u32 = 1_200;
+    let (mut festival, owner, phone) = (Festival::on_sale(BUYERS), User::owner(), Authenticator::default());
+    let cell = festival.cell;
+    festival.sections[usize::from(FIELD)].layout = Layout::Standing { capacity: BUYERS };
+    festival.net.call(&owner, amend::call(cell, &festival.terms, &festival.sections)).unwrap();
+    (0..BUYERS).for_each(|who| festival.order(who, FIELD, &[None]).unwrap());
+    festival.answer_charges(200);
+    for who in 0..10 {
+        festival.net.call(&buyer(who), add_passkey::call(cell, &phone.passkey(), &None)).unwrap();
+    }
+    exceed_quota_by(&mut festival, 100_000);
+    let Festival { mut net, terms, .. } = festival;
+    let signs_in = |net: &mut Net, who: u32, device: &User| {
+        net.advance(HOUR);
+        let (action, until_us) = (Action::SignIn(device.key()), net.time_us() + 1_000);
+        let approval = phone.approve(&terms.site, cell.tenant, &action, until_us);
+        net.call(&office(), sign_in::call(cell, &who, &device.key(), &approval)).is_ok()
+    };
+    assert!((0..1_000).any(|number| !signs_in(&mut net, 0, &User::named(&format!("session {number}")))));
+
+    for who in 1..BUYERS {
+        let device = User::named(&format!("new device {who}"));
+        if who < 10 {
+            assert!(signs_in(&mut net, who, &device), "buyer {who} cannot sign in");
+        } else {
+            net.call(&owner, restore::call(cell, &who, &device.key())).unwrap();
+        }
+        let since = net.entry(cell, &HELD_SINCE, &device.key());
+        net.call(&device, recode::call(cell, &0, &since, &vec![[1; 32]])).unwrap();
+    }
+
+    net.call(&owner, set_gate::call(cell, &[8; 32], &Some("north".into()))).unwrap();
+}
+
 /// What is left of bug 870.
 #[test]
 #[should_panic(expected = "bug 870")]
