@@ -120,11 +120,11 @@ export async function deploy(
 /** A charge would otherwise wait for its card's key for ever, and keep its places. */
 async function giveUpLostDetails(tess: Tess, id: string): Promise<string> {
   // A cancelled event has no cards.
-  const details = await Promise.all(
-    ["cards", "contacts"].map((map) => tess.read<[number, Field][]>(id, map)),
-  );
+  const fields: Field[] = [];
+  for (const map of ["cards", "contacts"])
+    for await (const [, field] of tess.entries<number, Field>(id, map)) fields.push(field);
   const charges = await tess.read<[string, { card: Field }][]>(id, "charges");
-  const fields = [...details.flat().map(([, it]) => it), ...charges.map(([, it]) => it.card)];
+  for (const [, { card }] of charges) fields.push(card);
   // A key that is here and cannot be read may yet be repaired.
   const lost = lostKeys(
     tess,

@@ -72,7 +72,7 @@ async function requireNobodyElse(tess: Tess, id: string, erasures: Erasure[]): P
     new Set(erasures.flatMap((it) => [...it.persons])),
   ];
   const others: string[] = [];
-  for await (const [buyer, { person = "" }] of tess.entries<Field>(id, "contacts"))
+  for await (const [buyer, { person = "" }] of tess.entries<number, Field>(id, "contacts"))
     if (doomed.has(person) && !buyers.includes(buyer)) others.push(`${id}/${buyer}`);
   if (others.length)
     throw new Error(
@@ -128,10 +128,9 @@ async function namedByCards(tess: Tess, id: string, buyer: number, persons: stri
   const hashIn = (person: string): string => person.slice(id.length + 1);
   const named = persons.filter((it) => it.startsWith(`${id}/`) && /^[0-9a-f]{32}$/.test(hashIn(it)));
   if (!named.length) return [];
-  const [fingerprints, buyers] = [
-    new Fingerprints(tess, id),
-    new Map(await tess.read<[string, number][]>(id, "fingerprints")),
-  ];
+  const [fingerprints, buyers] = [new Fingerprints(tess, id), new Map<string, number>()];
+  for await (const [fingerprint, owner] of tess.entries<string, number>(id, "fingerprints"))
+    buyers.set(fingerprint, owner);
   return named.filter(
     (it) => (buyers.get(fingerprints.keyed(hashIn(it))) ?? buyers.get(hashIn(it))) === buyer,
   );

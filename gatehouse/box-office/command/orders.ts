@@ -28,10 +28,15 @@ export async function requireThisRelease(tess: Tess, event: string): Promise<voi
   });
 }
 
+/** It has every order that was there when it began, each as it was at some time since. */
 export async function readOrders(tess: Tess, event: string): Promise<PlacedOrder[]> {
-  const orders = await tess.read<[Key, Order][]>(event, "orders");
-  const byOrder = async (map: string): Promise<Map<string, string>> =>
-    new Map((await tess.read<[Key, string][]>(event, map)).map(([key, id]) => [key.join("/"), id]));
+  const orders: [Key, Json<Order>][] = [];
+  for await (const entry of tess.entries<Key, Order>(event, "orders")) orders.push(entry);
+  const byOrder = async (map: string): Promise<Map<string, string>> => {
+    const ids = new Map<string, string>();
+    for await (const [key, id] of tess.entries<Key, string>(event, map)) ids.set(key.join("/"), id);
+    return ids;
+  };
   // An id is stored with its order and never removed, so these later reads have every order's.
   const [referenceIds, chargeIds, { currency }] = await Promise.all([
     byOrder("reference_ids"),

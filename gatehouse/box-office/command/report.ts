@@ -49,7 +49,8 @@ export async function report(tess: Tess, id: string, provider: Provider): Promis
     tess.read<[number, Section][]>(id, "sections").then((it) => new Map(it)),
   ]);
   const contacts = new Map<number, Field<Contact>>();
-  for await (const [buyer, it] of tess.entries<Field<Contact>>(id, "contacts")) contacts.set(buyer, it);
+  for await (const [buyer, it] of tess.entries<number, Field<Contact>>(id, "contacts"))
+    contacts.set(buyer, it);
   for (const [buyer, { error }] of contacts)
     if (error) throw new Error(`cannot open the details of ${id}/${buyer}: ${error}`);
   const lost = lostKeys(tess, [...contacts.values()]);

@@ -156,14 +156,14 @@ export class Tess {
     return reading.value;
   }
 
-  /** Of a map by buyer. They are read in parts, so that each read of a large one ends in time, and so they are not of one height. */
-  async *entries<T>(id: string, map: string): AsyncGenerator<[number, Json<T>]> {
-    for (let from = 0; ;) {
-      const words = ["read", CELL_PREFIX + id, map, `--from=${from}`, `--limit=${ENTRIES_A_READ}`];
-      const [{ value }] = await this.run<{ value: [number, Json<T>][] }>(...words);
-      yield* value;
-      if (value.length < ENTRIES_A_READ) return;
-      from = value.at(-1)![0] + 1;
+  /** They are read in parts, so that each read of a large map ends in time, and so they are not of one height. */
+  async *entries<K, T>(id: string, map: string): AsyncGenerator<[K, Json<T>]> {
+    for (let from: string[] = []; ;) {
+      const words = ["read", CELL_PREFIX + id, map, ...from, `--limit=${ENTRIES_A_READ + 1}`];
+      const [{ value }] = await this.run<{ value: [K, Json<T>][] }>(...words);
+      yield* value.slice(0, ENTRIES_A_READ);
+      if (value.length <= ENTRIES_A_READ) return;
+      from = [`--from=${toJson(value[ENTRIES_A_READ][0])}`];
     }
   }
 }
