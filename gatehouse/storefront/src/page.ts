@@ -6,7 +6,7 @@ import { repeat } from "lit-html/directives/repeat.js";
 import type { Live } from "./live.ts";
 import { loginPanel, signedOut } from "./login-panel.ts";
 import type { Login } from "./login.ts";
-import { downloadCode, recoveryOffer, recoveryPanel } from "./recovery-panel.ts";
+import { downloadCode, numberOffer, recoveryOffer, recoveryPanel } from "./recovery-panel.ts";
 import type { Recovery } from "./recovery.ts";
 import { seatMap } from "./seat-map.ts";
 import type { Receipt, Shop } from "./shop.ts";
@@ -20,7 +20,7 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
   return html`
     <header>
       <h1>Gatehouse</h1>
-      <p>Buyer <b id="buyer">${shop.user}</b></p>
+      <p ?hidden=${!recovery.hasWayBack}>Buyer <b id="buyer">${shop.user}</b></p>
       <p>
         <b id="balance"
           >${shop.account.value ? `£${shop.account.value.balance.toLocaleString("en")}` : "…"}</b
@@ -45,7 +45,7 @@ export function page(shop: Shop, recovery: Recovery, login: Login): TemplateResu
         ${shop.isSignedOut ? signedOut : nothing} ${seatMap(shop)}
       </section>
       <aside>
-        ${basket(shop, recovery)} ${tickets(shop)} ${activity(shop)} ${earlierReceipts(shop)}
+        ${basket(shop, recovery)} ${tickets(shop, recovery)} ${activity(shop)} ${earlierReceipts(shop)}
         ${loginPanel(login, shop)} ${recoveryPanel(recovery, shop)}
       </aside>
     </main>
@@ -158,7 +158,7 @@ function arrivals(shop: Shop): string {
   return names.length ? `New in your tickets: ${names.join(", ")}.` : "";
 }
 
-function tickets(shop: Shop): TemplateResult {
+function tickets(shop: Shop, recovery: Recovery): TemplateResult {
   const [owned, buying] = [shop.tickets(), shop.seatsPending];
   const ticket = ({ section, seat }: (typeof owned)[number]) => {
     const name = shop.venue.seatNames(seat);
@@ -195,6 +195,7 @@ function tickets(shop: Shop): TemplateResult {
     </ul>
     ${buying ? html`<p class="hint">A purchase of ${buying === 1 ? "one seat" : `${buying} seats`} is pending.</p>` : nothing}
     ${shop.account.value && !owned.length && !buying ? html`<p class="hint">None yet.</p>` : nothing}
+    ${recovery.hasWayBack || shop.isSignedOut ? nothing : numberOffer(recovery)}
   </section>`;
 }
 

@@ -18,9 +18,23 @@ export function downloadCode(recovery: Recovery): void {
       href: fileWith(recovery.takeCode()),
     }).click();
   } catch (error) {
-    // A browser whose store is full has not placed the order either, and the next purchase tries again.
+    // A browser whose store is full has not placed an order or shown the number either, and the next tap tries again.
     if (!(error instanceof DOMException)) throw error;
   }
+}
+
+/** A giver needs the buyer's number, so asking for that is the tap which comes before any gift. */
+export function numberOffer(recovery: Recovery): TemplateResult {
+  const show = (): void => {
+    downloadCode(recovery);
+    requestAnimationFrame(() => document.getElementById("buyer")?.scrollIntoView({ block: "center" }));
+  };
+  return html`<div id="number-offer">
+    <div class="actions"><button class="quiet" @click=${show}>Show my buyer number</button></div>
+    <p class="hint">
+      A friend needs it to give you a ticket. This also saves your recovery code as a file. Keep that secret.
+    </p>
+  </div>`;
 }
 
 /** For a buyer who has tickets, and has not saved the code. */

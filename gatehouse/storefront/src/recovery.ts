@@ -58,6 +58,11 @@ export class Recovery {
     return this.store.getItem(this.#stageName) !== null;
   }
 
+  /** Whether the buyer has been handed anything that opens the account once this browser has lost its key. */
+  get hasWayBack(): boolean {
+    return this.isShared || this.store.getItem(this.#nameOf("passkey", this.keys.secretKey)) !== null;
+  }
+
   show(): void {
     this.code = this.takeCode();
     this.changed();
@@ -87,8 +92,9 @@ export class Recovery {
     return this.#showingErrors(() => this.switchTo(secretKey));
   }
 
-  /** Saves a key among the others. Nothing may give an account to a key that is not saved. */
+  /** Saves a passkey's new key among the others. Nothing may give an account to a key that is not saved. */
   keep(secretKey: Uint8Array): Promise<void> {
+    this.store.setItem(this.#nameOf("passkey", secretKey), "signed in");
     const otherKeys = [secretKey, ...this.keys.otherKeys];
     return switchKey(this.store, this.networkId, { ...this.keys, otherKeys }, this.keys.secretKey);
   }
@@ -106,7 +112,7 @@ export class Recovery {
     this.changed();
   }
 
-  #nameOf(item: "code" | "use", secretKey: Uint8Array): string {
+  #nameOf(item: "code" | "use" | "passkey", secretKey: Uint8Array): string {
     return `gatehouse.${this.networkId}.${item}.${toHex(publicKeyOf(secretKey))}`;
   }
 }

@@ -34,8 +34,9 @@ async function enter({ page }: Pick<Buyer, "page">, code: string) {
   await page.click("#restore form button");
 }
 
+/** The number is hidden until the account's code has been saved. */
 const becomes = ({ page }: Pick<Buyer, "page">, user: string) =>
-  page.locator("#buyer").getByText(user, { exact: true }).waitFor();
+  page.locator("#buyer").getByText(user, { exact: true }).waitFor({ state: "attached" });
 
 test("a code is read however it was copied, and any one wrong character is noticed", () => {
   const [network, key] = ["0102030405060708", Uint8Array.from({ length: 32 }, (_, i) => i)];
@@ -208,11 +209,14 @@ test("a buyer who has asked for no code gets the account back with the file that
   await buyer.owns("12B", "£900");
 });
 
-// What is left of bug 4423.
-test("open bug: a buyer who has only been given a ticket, and has taken no code, loses it with the site's data", async () => {
+// Bug 4423.
+test("a buyer who has only been given a ticket gets it back with the file that came with the buyer's number", async () => {
   const [buyer, friend] = [await festival.buyer(0), await festival.buyer(0)];
-  const [user, files] = [await friend.page.innerText("#buyer"), [] as unknown[]];
-  friend.page.on("download", (it) => files.push(it));
+  const user = await friend.page.innerText("#buyer");
+  assert.doesNotMatch(await friend.page.innerText("body"), new RegExp(`buyer\\s+${user}\\b`, "i"));
+  const download = friend.page.waitForEvent("download");
+  await friend.page.getByRole("button", { name: "Show my buyer number" }).click();
+  await friend.page.getByText(`Buyer ${user}`, { exact: true }).waitFor();
   await purchase(buyer, "13A", "£950");
   await buyer.page.fill("#tickets input", user);
   await buyer.page.press("#tickets input", "Enter");
@@ -220,6 +224,7 @@ test("open bug: a buyer who has only been given a ticket, and has taken no code,
 
   await loseTheSitesData(friend);
 
-  const isLost = (await friend.page.innerText("#buyer")) !== user && !files.length;
-  assert(isLost, "the bug is gone, so turn this assertion round");
+  await enter(friend, readFileSync(await (await download).path(), "utf8").trim());
+  await becomes(friend, user);
+  await friend.owns("13A", "£1,000");
 });
