@@ -1,9 +1,9 @@
 // The event's `tess bridge`: a child process, which is started again whenever it stops. The folder's other servers use it too.
 
-import { spawn } from "node:child_process";
+import { spawn, type ChildProcess } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -36,6 +36,8 @@ interface Running {
 
 export class Bridge {
   #running?: Running;
+  #child?: ChildProcess;
+  #isRestored = false;
 
   constructor(
     private readonly tess: Tess,
@@ -84,6 +86,21 @@ export class Bridge {
       console.error(`The payments so far cannot be checked: ${(error as Error).message}`);
       return false;
     }
+  }
+
+  /** The bridge would refuse the restored state. It does nothing in a server that has not started the bridge. */
+  restartAfterRestore(): void {
+    this.#isRestored = true;
+    // It would save its height at any other signal.
+    this.#child?.kill("SIGKILL");
+  }
+
+  /** The folder has the heights that each run of `tess` has seen, and a new bridge begins with those. */
+  #forgetLostHeights(): void {
+    const folder = join(this.tess.options.dir, "client", networkOf(this.tess).id);
+    for (const name of readdirSync(folder))
+      if (/^seen.*\.json$/.test(name)) rmSync(join(folder, name), { force: true });
+    this.#isRestored = false;
   }
 
   async call<T>(method: string, args: object): Promise<{ value: T; height: number }> {
@@ -155,11 +172,13 @@ export class Bridge {
     // Each start has a file of its own, so that no other `serve` can change where these payments go.
     const config = this.tess.fileOf(this.id, `${randomUUID()}.toml`);
     try {
+      if (this.#isRestored) this.#forgetLostHeights();
       writeFileSync(config, settings, { mode: 0o600 });
       // It dies with this process, however that ends. An orphan would keep the lock on the bridge's store.
       const child = spawn("setpriv", ["--pdeathsig=KILL", ...command, `--config=${config}`], {
         stdio: ["ignore", "pipe", "inherit"],
       });
+      this.#child = child;
       await once(child, "spawn");
       let cause: string | undefined;
       createInterface(child.stdout).on("line", (line) => {

@@ -56,7 +56,9 @@ export async function serve(
   const issuePass = await passIssuer(issuerKey, { network, tenant: parseCell(cell).tenant });
   const reader = new Reader(
     () => new Cell(new Client(network), parseCell(cell), EventCell, { module: fromHex(module) }),
+    () => bridge.restartAfterRestore(),
   );
+  if (payments) void reader.followForEver();
   const lookups = new Lookups(reader);
   const needOffice = (): Office => {
     if (office) return office;
