@@ -17,3 +17,11 @@
 **A wrong turn.** Rewriting the path to `/` made the static server redirect as for a folder. It is rewritten to `/index.html`.
 
 **Since then** an abandoned form's name and address are removed at the first visit that is a day later, or once the buyer has been erased. The test is "the name and address of an abandoned form are gone a day later".
+
+## A browser that never visits again
+
+It kept the contact for good, since only a script removes anything from `localStorage`. A cookie ends by itself, but the server and any cache before it would see it. So `localStorage` now has the contact under a one-time pad, and the pad is in a cookie that lasts a day and goes only to that form's path.
+
+**Test.** "without any visit, what the browser keeps of an abandoned form cannot be read a day later".
+
+**Cost.** A buyer who is at the provider's page during the upgrade, or for over a day, is asked to begin with the form again. The contact's length stays, and so does whatever the browser's own autofill has kept.

@@ -4,15 +4,13 @@
 import type { Buyer, GivenCard } from "../shared/buyer.ts";
 import { when, type Contact, type Terms } from "../shared/event.ts";
 import { NoAnswer } from "../shared/session.ts";
+import { contactOf, keepForm, removeForm, removeFormsAsOf } from "./open-forms.ts";
 import type { Status } from "./status.ts";
 import type { AccountState } from "./visit.ts";
 
 /** These are in `localStorage`, since a bank's app may send the buyer back to a new tab. */
-const CONTACT_ITEM_PREFIX = "gatehouse.contact";
 const REQUEST_ITEM = "gatehouse.card-request";
 const CARD_ITEM = "gatehouse.card";
-/** The name and address of a form that was abandoned are removed after this long. */
-const CONTACT_KEPT_MS = 86_400_000;
 
 interface CardRequest {
   setup: string;
@@ -36,26 +34,20 @@ export class CardCheck {
   }
 
   /** Leaves for the provider's page. Each form has its own return path, so a card gets that form's contact, however many are open. */
-  begin(contact: object): void {
-    const form = `card-${crypto.getRandomValues(new BigUint64Array(1))[0]}`;
-    localStorage.setItem(
-      CONTACT_ITEM_PREFIX + form,
-      JSON.stringify({ ...contact, begunMs: this.buyer.session.nowMs() }),
-    );
-    location.assign(this.buyer.cardPage(form));
+  begin(contact: Contact): void {
+    location.assign(this.buyer.cardPage(keepForm(contact, this.buyer.session.nowMs())));
   }
 
   /** For a page that has just opened. The `setup` leaves its address at once, or going back would give that card again as the newest. */
   takeFromAddress(): void {
     const setup = new URLSearchParams(location.search).get("setup");
     const form = location.pathname.slice(1);
-    const contact = localStorage.getItem(CONTACT_ITEM_PREFIX + form);
+    const contact = contactOf(form);
     const [arrival] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
     if (setup && contact && arrival?.type !== "back_forward") {
-      const { name, email }: Contact = JSON.parse(contact);
       const request: CardRequest = {
         setup,
-        contact: { name, email },
+        contact,
         givenMs: this.buyer.session.nowMs(),
         form,
       };
@@ -64,21 +56,15 @@ export class CardCheck {
       this.status.tell("refused", "That card was not taken. To use it, begin with the form on this page.");
     }
     if (setup) history.replaceState(null, "", "/");
-    this.#removeFormsBefore(this.buyer.session.nowMs() - CONTACT_KEPT_MS);
+    removeFormsAsOf(this.buyer.session.nowMs());
     this.resume();
-  }
-
-  #removeFormsBefore(timeMs: number): void {
-    for (const [item, value] of Object.entries<string>(localStorage))
-      if (item.startsWith(CONTACT_ITEM_PREFIX) && !(JSON.parse(value).begunMs >= timeMs))
-        localStorage.removeItem(item);
   }
 
   /** For the card of that time, which the organiser has erased. */
   forgetCard(givenMs: bigint | undefined): void {
     if ((lastCard()?.given_ms ?? Infinity) > (givenMs ?? 0)) return;
     localStorage.removeItem(CARD_ITEM);
-    this.#removeFormsBefore(Infinity);
+    removeFormsAsOf(Infinity);
   }
 
   /** Takes up the request that has no answer yet. Returns whether there is one. */
@@ -118,7 +104,7 @@ export class CardCheck {
       throw error;
     });
     localStorage.setItem(CARD_ITEM, JSON.stringify({ ...card, setup, contact }));
-    localStorage.removeItem(CONTACT_ITEM_PREFIX + form);
+    removeForm(form);
     forgetRequest();
     return "Your card is verified. Nothing has been charged.";
   }

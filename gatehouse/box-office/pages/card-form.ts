@@ -6,7 +6,8 @@ import type { Visit } from "./visit.ts";
 export function cardForm(visit: Visit, action: string): TemplateResult {
   const submit = (event: SubmitEvent): void => {
     event.preventDefault();
-    visit.cardCheck.begin(Object.fromEntries(new FormData(event.target as HTMLFormElement)));
+    const fields = new FormData(event.target as HTMLFormElement);
+    visit.cardCheck.begin({ name: String(fields.get("name")), email: String(fields.get("email")) });
   };
   return html`<form @submit=${submit}>
     <label>Name <input name="name" autocomplete="name" maxlength="100" pattern=".*\\S.*" required /></label>

@@ -2,6 +2,7 @@
 
 import { html, nothing, type TemplateResult } from "lit-html";
 import { frameLoop, QRCanvas, rearCamera } from "qr/dom.js";
+import type { Code } from "../shared/codes.ts";
 import type { Section, Terms } from "../shared/event.ts";
 import type { Session } from "../shared/session.ts";
 import { Watch } from "../shared/watch.ts";
@@ -36,12 +37,12 @@ startPage("gate", ({ session }) => {
       options,
     ),
   );
-  watchForRestores(session, () => ({
-    isCutOff: watch.seen?.isStale ?? true,
-    ...watch.heard,
-    hasStake: true,
-  }));
   let turnstile: Turnstile | undefined;
+  watchForRestores(
+    session,
+    () => ({ isCutOff: watch.seen?.isStale ?? true, ...watch.heard, hasStake: true }),
+    () => turnstile?.ended.map((it) => inWords(it, watch.seen!.values[0]!)) ?? [],
+  );
   return () => {
     const [terms, , name] = watch.seen?.values ?? [];
     if (!terms) return html`<p class="opening">Connecting…</p>`;
@@ -108,11 +109,19 @@ function scanner(turnstile: Turnstile, terms: Terms): TemplateResult {
     </ul>`;
 }
 
-/** It names the ticket as the ticket's face does. */
-function earlierScan({ code, isOwn, signal }: Scan, { id }: Terms): TemplateResult {
+/** As the ticket's face has it. */
+function ticketName({ buyer, number, ticket }: Code, { id }: Terms): string {
+  return `${id}/${buyer}/${number}/${ticket}`;
+}
+
+function inWords({ code, signal }: Scan, terms: Terms): string {
+  return `${code ? `${ticketName(code, terms)}: ` : ""}${signal.headline}. ${signal.detail}`;
+}
+
+function earlierScan({ code, isOwn, signal }: Scan, terms: Terms): TemplateResult {
   return html`<li class="notice ${signal.state === "refuse" ? "refused" : ""}">
     <span
-      >Earlier${code ? `, ${id}/${code.buyer}/${code.number}/${code.ticket}` : ""}:
+      >Earlier${code ? `, ${ticketName(code, terms)}` : ""}:
       <b>${MARKS[signal.state]} ${signal.headline}.</b>
       ${signal.detail}${isOwn ? "" : " (scanned in another tab)"}</span
     >

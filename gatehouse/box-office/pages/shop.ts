@@ -12,7 +12,11 @@ import { Visit, type EventState } from "./visit.ts";
 
 startPage("buyer", (device) => {
   const visit = new Visit(device);
-  watchForRestores(device.session, () => visit.heard);
+  watchForRestores(
+    device.session,
+    () => visit.heard,
+    () => visit.status.failures,
+  );
   return () => page(visit);
 });
 

@@ -31,6 +31,11 @@ export class Status {
     return [...this.#results.map(({ text }) => text), ...this.#tasks.slice(0, 1)].join(" ");
   }
 
+  /** What has been refused, or has ended as unknown. A restore cannot make those untrue. */
+  get failures(): string[] {
+    return this.#results.flatMap(({ state, text }) => (state === "done" ? [] : text));
+  }
+
   /** Shows `doing`, and then what the work resolves with or throws. */
   run(doing: string, work: () => Promise<string | void>): Promise<void> {
     this.#tasks.push(doing);

@@ -106,6 +106,11 @@ export class Turnstile {
     return this.#scans.filter((it) => it !== shown);
   }
 
+  /** The listed scans that have verdicts. A reload takes up only the others. */
+  get ended(): Scan[] {
+    return this.#scans.filter((it) => it.endedMs !== undefined);
+  }
+
   /** For each frame, with the code that it shows, if any. A code that stays in view is one scan, unless that ends with "Scan again". */
   sawInCamera(seen: string | undefined): void {
     const [text, nowMs] = [seen && spelt(seen), performance.now()];

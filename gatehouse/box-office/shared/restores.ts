@@ -34,22 +34,35 @@ export async function isRestored(
   }
 }
 
+/** A block that a client has heard of. */
+export interface LastBlock {
+  timeUs: number;
+  height?: number;
+  /** As `lookBack` gave them, at that block or before. */
+  forks?: string;
+}
+
 /**
- * Whether the subnet is proved to have been restored since it had that block. It fails while the subnet cannot yet tell.
+ * Whether the subnet is proved to have been restored since it had that block, and its forks now. It fails while the subnet cannot yet tell.
  *
  * A fork is the chain's record of a restore, and rests on no clock. A time gap also shows data folders that went back by copy.
  */
-export async function wasRestoredSince(
+export async function lookBack(
   { client, id }: Cell<EventCell>,
-  { height = Infinity, timeUs }: { height?: number; timeUs: number },
-): Promise<boolean> {
+  { height = Infinity, timeUs, forks: earlier }: LastBlock,
+): Promise<{ wasRestored: boolean; forks: string }> {
   const rows = [keys.timeGaps(), keys.forks(), keys.suspectedRestore()];
   const { pages } = await client.read(id.subnet, rows.map(only));
-  const [gaps, forks, suspicion] = pages.map((page) => page.entries.at(0)?.value);
-  if (pairsIn(gaps).some(([from, to]) => from < timeUs && timeUs < to)) return true;
-  if (pairsIn(forks).some(([, highest]) => highest > height)) return true;
-  if (suspicion?.[0] === 0) throw new Error("the subnet cannot yet tell whether it has been restored");
-  return false;
+  const [gaps, row, suspicion] = pages.map((page) => page.entries.at(0)?.value);
+  const forks = pairsIn(row).join(" ");
+  const wasRestored =
+    pairsIn(gaps).some(([from, to]) => from < timeUs && timeUs < to) ||
+    pairsIn(row).some(([, highest]) => highest > height) ||
+    // A lost block is above its fork, as is one that came after a restore. Only the earlier forks tell the two apart.
+    (earlier !== undefined && earlier !== forks);
+  if (!wasRestored && suspicion?.[0] === 0)
+    throw new Error("the subnet cannot yet tell whether it has been restored");
+  return { wasRestored, forks };
 }
 
 function pairsIn(row: Uint8Array | undefined): (number | bigint)[][] {

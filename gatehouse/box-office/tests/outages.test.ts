@@ -172,6 +172,30 @@ test("the name and address of an abandoned form are gone a day later", async () 
   assert.deepEqual(forms, ["gatehouse.contactcard-1"]);
 });
 
+// Bug 3036. The name is the longest that the form takes, in characters of three bytes.
+test("without any visit, what the browser keeps of an abandoned form cannot be read a day later", async () => {
+  const tab = await new BuyerPage(organiser, errors).open(browser);
+  const [{ page }, name, email] = [tab, "安".repeat(100), `${"a".repeat(242)}@example.org`];
+  await page.getByLabel("Name").fill(name);
+  await page.getByLabel("E-mail").fill(email);
+  await tab.press("Verify a card and join");
+  await page.getByLabel("Card number").waitFor();
+
+  const { cookies, origins } = await page.context().storageState();
+
+  const kept = JSON.stringify([cookies, origins]);
+  for (const text of [name, email])
+    assert(
+      !kept.includes(text) && !kept.includes(Buffer.from(text).toString("hex")),
+      "the contact can be read",
+    );
+  assert.equal(cookies.length, 1);
+  assert(Math.abs(cookies[0].expires - Date.now() / 1000 - 86_400) < 600, "the pad outlasts the day");
+  await page.getByLabel("Card number").fill("6036");
+  await tab.press("Verify card");
+  assert((await page.locator("#account .card").innerText()).includes(`as ${name} (${email})`));
+});
+
 // Bug 4074.
 test("a page whose script is lost says so, and one whose style sheet is lost asks again", async () => {
   const { page } = await new BuyerPage(organiser, errors).open(browser);
@@ -225,6 +249,26 @@ test("after a restore, a page and a gate say so and go on with their keys", asyn
   assert.match(await gate.check(code), /Admit/);
   await ann.press("Understood");
   await ann.page.locator("[role=alert]").first().waitFor({ state: "detached" });
+});
+
+// Bug 4722.
+test("the notice repeats the results that its reload has wiped", async () => {
+  const [{ ann }, gate] = [
+    await joined("6022"),
+    await new GatePage(organiser, errors).open(browser, "/gate"),
+  ];
+  await gate.become("West");
+  for (const button of [/^Field/, /^Pay/]) await ann.press(button);
+  assert.match(await gate.check(await ann.tickets.locator("code").innerText()), /Admit/);
+  await ann.page.goto(`${organiser.site}/card-0?setup=unknown`);
+  await ann.sees("That card was not taken");
+
+  for (const { page } of [ann, gate]) await page.evaluate(`localStorage.setItem("gatehouse.restores", "1")`);
+
+  await gate.page.locator("#restored", { hasText: /summer\/\d+\/0\/0: Admit/ }).waitFor();
+  await ann.page.locator("#restored", { hasText: "That card was not taken" }).waitFor();
+  await gate.press("Understood");
+  await gate.page.locator("#restored").waitFor({ state: "detached" });
 });
 
 // The chain's first gap ends at its first block, so a block of 1970 is one that it has lost.

@@ -17,25 +17,36 @@ function listOf(...pair: number[]): Uint8Array {
   return new Uint8Array(row);
 }
 
-/** The page hears of one block, and then of another. It is dated `laterUs` after it, and comes `deviceMs` later by the device's clock. */
+/**
+ * The page hears of one block, and then of another. It is dated `laterUs` after it, and comes `deviceMs` later by the device's clock.
+ * The chain has `forksAtFirst`, and then each of the `states`.
+ */
 async function isTold(
   t: TestContext,
-  [laterUs, deviceMs]: [number, number],
+  [laterUs, deviceMs, forksAtFirst]: [number, number, Uint8Array?],
   ...states: { gaps?: Uint8Array; forks?: Uint8Array; suspicion?: Uint8Array }[]
 ): Promise<boolean> {
   const items = new Map<string, string>();
   const localStorage = { getItem: (name: string) => items.get(name) ?? null, setItem: items.set.bind(items) };
-  for (const [name, value] of Object.entries({ localStorage, location: { reload() {} } }))
+  for (const [name, value] of Object.entries({
+    localStorage,
+    location: { reload() {} },
+    addEventListener() {},
+  }))
     Object.defineProperty(globalThis, name, { value, configurable: true });
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
-  let state = states[0];
+  let state: (typeof states)[number] = { forks: forksAtFirst };
   const page = (value?: Uint8Array) => ({ entries: value ? [{ value }] : [] });
   const client = { read: async () => ({ pages: [state.gaps, state.forks, state.suspicion].map(page) }) };
   const session = { cell: { client, id: {} }, key: new Uint8Array(32), welcome: { network: { id: "00" } } };
   const heard = { isCutOff: false, hasStake: true, timeUs: LOST_US, height: LOST_HEIGHT };
   const wait = (ms: number) => (t.mock.timers.tick(ms), setImmediate());
 
-  watchForRestores(session as unknown as Session, () => heard);
+  watchForRestores(
+    session as unknown as Session,
+    () => heard,
+    () => [],
+  );
   await wait(1_000);
   await wait(deviceMs - 1_000);
   Object.assign(heard, { timeUs: LOST_US + laterUs, height: 2 * LOST_HEIGHT });
@@ -64,7 +75,17 @@ test("and of one that has lost only what the page did after its last block", asy
   assert(await isTold(t, [60_000_000, 61_000], { gaps, forks }));
 });
 
+test("also if that has happened by the time that it first reads the forks", async (t) => {
+  const forks = listOf(LOST_HEIGHT + 2, LOST_HEIGHT + 2);
+  assert(await isTold(t, [60_000_000, 61_000, forks], { forks }));
+});
+
+// Bug 4721.
+test("and of one from a backup far below its last block, whose pause slow clocks hide", async (t) => {
+  assert(await isTold(t, [4_000_000, 61_000], { forks: listOf(LOST_HEIGHT - 90, LOST_HEIGHT - 89) }));
+});
+
 test("but not of a mere outage, nor of a restore from before its last block", async (t) => {
   const [gaps, forks] = [listOf(LOST_US, LOST_US + 60_000_000), listOf(LOST_HEIGHT, LOST_HEIGHT)];
-  assert(!(await isTold(t, [60_000_000, 61_000], { gaps, forks })));
+  assert(!(await isTold(t, [60_000_000, 61_000, forks], { gaps, forks })));
 });
