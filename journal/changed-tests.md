@@ -1688,3 +1688,13 @@ Nobody but their author has checked these changes yet.
 ## Beside rule `epoch.ready`
 
 [Bug 756](bugs/bug-756-activation-without-shares.md#the-second-fix)'s open test demanded that execution refuses the activation. The fix accepts it, and has the members wait. Its replacement makes the same call on real processes, and demands that the subnet goes on serving.
+
+## Beside the box office's and the storefront's last bugs
+
+Nobody but their author has checked these.
+
+| Test | Change |
+|---|---|
+| The storefront's `becomes`, in `recovery.test.ts` | It waits for the buyer's number to be in the page, and no longer for it to be visible, since an account without a saved code now hides it (bug 4423) |
+| `restore-notice.test.ts` | A page now reads the forks at its first block, so the chain has a state for that time too. The case that is not told has its fork from the start. A new case keeps the rule about heights covered by itself (bug 4721) |
+| The open tests of bugs 4088 and 4423 | Each is replaced by one that demands the right result |

@@ -807,7 +807,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4420 | [a ticket's return was dropped in an outage](bug-4420-a-return-was-dropped-in-an-outage.md) |
 | 4421 | [a top-up that an earlier page had left could run twice](bug-4421-a-left-top-up-could-run-twice.md) |
 | 4422 | [a phone that had slept kept its old countdown](bug-4422-a-sleeping-phone-kept-its-countdown.md) |
-| 4423 | [a storefront buyer without a code or a passkey loses the account](bug-4423-a-deleted-key-without-a-code.md) (open) |
+| 4423 | [a storefront buyer without a code or a passkey lost the account](bug-4423-a-deleted-key-without-a-code.md) |
 | 4424 | [a gate's name got quotes, so `remove-gate` did not find it](bug-4424-a-gates-name-got-quotes.md) |
 | 4223 | [TypeScript could not send a `Sealed<u8>`](bug-4223-typescript-could-not-send-a-sealed-byte.md) |
 | 4224 | [a busy bridge on a modest link never loaded a module](bug-4224-a-busy-client-never-loaded-a-module.md) |
@@ -859,3 +859,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4560 | [a drill's impostor still had the port when its node was started again](bug-4560-an-impostor-kept-a-port.md) |
 | 4620 | [a restore that lost only a refused call hung a bridge](bug-4620-a-lost-refusal-hung-a-bridge.md) |
 | 4720 | [after a restore, a bridge's calls waited a whole timeout](bug-4720-calls-waited-a-timeout-behind-lost-nonces.md) |
+| 4621 | [a running `gatehouse serve` took no payments after a restore](bug-4621-serve-took-no-payments-after-a-restore.md) |
+| 4721 | [slow clocks hid a restore from a page whose last block was lost](bug-4721-slow-clocks-hid-an-old-backup.md) |
+| 4722 | [the reload after a restore wiped a scan's verdict](bug-4722-a-reload-wiped-a-scans-verdict.md) |

@@ -42,3 +42,6 @@ A gift that version 14 or the faulty module began, and that has not ended, is no
 
 The giver's wallet would have to repeat `receive`, and the other wallet to know whether it has had that gift. Its tickets cannot tell, since the ticket may have been given on and be on its way back. Only a receipt could,
 and the module that would have had to write it is the faulty one. `an_unfinished_gift_ends_once_the_other_wallet_is_sound_again` is expected to fail.
+
+A second reader found a way that needs no receipt, and did not build it. The section could keep the `seq` of each seat's last transfer in `given`. A wallet whose user lacks the ticket, and has no gift under way, has then never had it if the giver's transfer is still the last.
+That adds 8 bytes to every gift of the measured on-sale, needs a conversion of `given`, and takes a timer in the giver's wallet and a call in each of the other two cells.

@@ -27,3 +27,16 @@ A code that is lowered while its verdict is awaited keeps its one "Admit". A sho
 The gate's only input is its frames. "A, nothing, A" is what one ticket gives when a frame is blurred, and what a copy gives when it is swapped in. A copy that is slid over its original gives "A, A". So any rule that refuses the copy also takes "Admit" from an honest holder in the same frames. A code that changes with time does not help, since a copy of the ticket's secret changes too. The cell still admits the ticket once, and the gate counts and vibrates once.
 
 "open bug: a copy that replaces its original within 0.4 s…" shows it.
+
+## A second reader
+
+A reader who had written none of this looked for a fix, and agrees that there is none. Two tests give the gate the very same frames: in one an honest holder must keep "Admit", and in the other a copy should lose it.
+
+| Tried | Why it fails |
+|---|---|
+| Use the code's place and size in the frame | A copy that is slid over its original has the same ones, and an honest hand shakes |
+| End "Admit" at the first frame that lacks the code | Blurred frames are common, and "A, A" is left |
+| Have the ticket answer a challenge | Its owner can give the copy the secret, and printed tickets would stop working |
+| Have staff tap for each person | They could only tap on the one "Admit" that they already see once |
+
+The copy gains nothing by being one. "Admit" stays for 3 s whatever the camera lacks, so a blank screen would see as much of it. No second admission begins: there is no "Wait", no vibration, and the count and the seat stay the same.

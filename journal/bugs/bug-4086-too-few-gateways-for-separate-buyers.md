@@ -8,6 +8,6 @@ That sale needs over five cores of gateways, and they could use three. With `--g
 
 **Fix.** The exception is gone. Gateways always share out their machine's cores as threads, as they did on cores or machines of their own. A gateway wakes only the threads that its connections need.
 
-**Test.** `the_gateways_of_separate_buyers_get_the_machines_cores_by_default` follows the command line to the number of threads.
+**Test.** `the_gateways_of_separate_buyers_get_the_machines_cores_by_default` follows the command line to the number of threads. With the exception put back it fails, with one thread for each gateway.
 
 **Cost.** A gateway with several threads takes [about 0.05 core more](../gateway-threads.md#what-a-request-costs) when it is nearly idle.

@@ -22,6 +22,6 @@ Such a record is not checked, and does not pass. The checker needs every call th
 Ten minutes leave the first driver time to take the hosts' bills, for which they wait 15. A sale on one machine still has no deadline.
 
 **Tests.** `a_driver_whose_network_has_failed_gives_up_and_keeps_its_record`, `a_sale_that_loses_a_driver_reports_the_others_waits_and_does_not_pass` and `a_handover_that_trickles_ends_at_its_deadline`.
-None of them drops packets between real machines.
+None of them drops packets between real machines. Each was later run with its own part of the fix taken out: the first two fail, and the third never ends. No test shows that the logs are awaited together, that a broken handover leaves no file, or that `drive` sets the deadline.
 
 **Cost.** A backlog that outlasts a sale on separate machines by ten minutes is no longer checked. If the first driver is the one that fails, the others' parts stay on their own disks.
