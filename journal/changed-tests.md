@@ -1698,3 +1698,13 @@ Nobody but their author has checked these.
 | The storefront's `becomes`, in `recovery.test.ts` | It waits for the buyer's number to be in the page, and no longer for it to be visible, since an account without a saved code now hides it (bug 4423) |
 | `restore-notice.test.ts` | A page now reads the forks at its first block, so the chain has a state for that time too. The case that is not told has its fork from the start. A new case keeps the rule about heights covered by itself (bug 4721) |
 | The open tests of bugs 4088 and 4423 | Each is replaced by one that demands the right result |
+
+## Beside rule `restore.numbers`
+
+These tests had a restored subnet give a lost cell's number to another, which it [no longer does unasked](numbers-after-a-restore.md). No limit or timing was changed. Nobody else has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| `cells_that_come_back_with_each_others_numbers…`, `lose_the_served_cell`, `lost_calls_run_only_in_the_cell…` and `a_lost_order_changes_no_cell…` | They get the same numbers by `--number` or `create_at`, and assert the same |
+| `a_cell_with_another_number_goes_on…`, and the two `an_open_call_does_not_run…` | They drop the folder's notes, so that the cell comes back under another number. In the last two, the old number now stands for no cell, since the bridge no longer checks an open call against a wrong `--number` |
+| `lost_calls_go_to_a_new_cell_without_a_name…` | The owner's word is now `create_at`. Without it the calls still get 502 |

@@ -25,3 +25,11 @@ A cell without a name is known by the time of its creation. One that was created
 **Cost.** An open call is about 20 bytes longer. Calls that are sent again share one more read. Version 18 cannot read a store in which this one has left calls open.
 
 **What is left.** The pool repeats a call by itself until its timeout, and other clients never check. Only the chain can end that, if a call names its cell's identity. That changes the bytes of every call, and was not tried. `a_call_that_is_on_its_way_does_not_run_in_a_cell_that_has_taken_its_number` is expected to fail.
+
+## Ending it on the chain
+
+A restored subnet now gives no lost number to another cell, so no client has to check. [The decision](../numbers-after-a-restore.md) has the options. The bridge's check of open calls is deleted, and so is the owner's second word for cells without names. An open call whose cell is missing is kept as a lost one.
+
+**Tests.** `lost_numbers::`, `a_lost_shops_paid_order_comes_back_without_a_second_charge`, and the test above, which now passes.
+
+**What is left.** [Two names can pick one number](bug-4660-two-names-pick-one-number.md). Disks that go back to snapshots are [bug 4003](bug-4003-a-copied-folder-gave-a-name-two-cells.md) until `tess realign` is run, except from the folder that deployed the lost cells.

@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use hyper::StatusCode;
 use serde_json::json;
 use tess_client::Receipt;
@@ -27,7 +27,6 @@ use tokio::task;
 use tokio::time::{sleep, timeout};
 
 use self::place::Place;
-use super::addressees::Addressees;
 use super::answer::Answer;
 use super::cells::Cells;
 use super::disk;
@@ -59,7 +58,6 @@ pub(super) struct Calls {
     history: History,
     lost: LostCalls,
     missed: MissedRestores,
-    addressees: Addressees,
     /// The calls that wait for [`Self::check_module`], which runs for each of these cells.
     unchecked: RefCell<HashMap<CellId, Vec<OpenCall>>>,
     rooms: Rooms,
@@ -81,7 +79,7 @@ enum Answers {
 }
 
 impl Calls {
-    /// Sends the calls that the last run left open. The client hears of them before it can learn their cells' nonces, and so signs past them.
+    /// Sends the calls that the last run left open. The client hears of them before it can learn any nonce, and so signs past them.
     pub(super) fn resume(
         session: Rc<Sessions>,
         cells: Rc<Cells>,
@@ -106,7 +104,6 @@ impl Calls {
             history: History::default(),
             lost,
             missed,
-            addressees: Addressees::new(),
             unchecked: RefCell::default(),
             rooms: Rooms::default(),
             keyed: RefCell::default(),
@@ -114,10 +111,8 @@ impl Calls {
         for mut open in left {
             let cell = open.call.cell();
             let room = calls.rooms.take(cell, Purpose::Request);
-            let (place, check) =
-                (calls.place(open.key.clone(), cell, room), calls.addressees.begin_check(cell));
+            let (place, sent) = (calls.place(open.key.clone(), cell, room), calls.send(&open));
             task::spawn_local(async move {
-                let Some(sent) = place.send_again(&open, check).await else { return };
                 let described = place.calls.cells.describe(&cell.to_string()).await.ok();
                 open.may_make_ids = described.as_ref().is_none_or(|it| it.module.may_make_ids);
                 let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
@@ -192,7 +187,6 @@ impl Calls {
 
     /// Whether the bridge's key has called the cell before its store was made, and that was lately.
     pub(super) async fn has_called_without_store(&self, cell: CellId) -> Result<bool> {
-        ensure!(self.addressees.await_checks(&self.session, cell).await, "the cell cannot be read");
         Ok(self.store.may_replace_another()
             && self.history.has_called_without(&self.store, &self.former, &self.session, cell).await?)
     }
@@ -355,11 +349,6 @@ impl Calls {
         let Session { pool, client, .. } = &**self.session;
         let (cell, identity) = (described.id, described.identity.as_deref().cloned());
         let may_make_ids = described.module.may_make_ids && self.lost.keeps_calls;
-        // The client has yet to hear of the calls that the last run left open.
-        if client.next_nonce(cell).is_none() && !self.addressees.await_checks(&self.session, cell).await {
-            let why = "the cell's subnet cannot be read, and earlier calls wait for that; nothing was sent";
-            return Err(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
-        }
         Box::pin(self.lost.require_none(&self.session, &self.store, cell, identity.as_ref())).await?;
         let (mut lacks_store, mut origin) = (false, None);
         if key.is_some() {
@@ -421,10 +410,8 @@ impl Calls {
 
     /// Uses up the nonces below that of `waiting` which no call has any longer.
     async fn fill_gaps_before(self: &Rc<Self>, waiting: &SignedCall) {
-        if self.addressees.await_checks(&self.session, waiting.cell()).await {
-            _ = self.session.pool.learn_nonce(&self.session.client, waiting.cell()).await;
-            self.fill_gaps_below(waiting.cell(), waiting.nonce());
-        }
+        _ = self.session.pool.learn_nonce(&self.session.client, waiting.cell()).await;
+        self.fill_gaps_below(waiting.cell(), waiting.nonce());
     }
 
     /// Sends a filler for each free nonce below `end`, as far as there is room. Returns whether none is left.
@@ -440,7 +427,7 @@ impl Calls {
             let place = self.place(None, cell, Some(room));
             task::spawn_local(async move {
                 written.await;
-                let Some(sent) = place.send(&open).await else { return };
+                let sent = place.calls.send(&open);
                 place.finish(open, None, sent).await;
             });
         }

@@ -70,9 +70,7 @@ impl Cells {
     async fn load(&self, name_or_id: &str) -> Result<Described, Answer> {
         let look_up = async || {
             let id = self.session.cell(name_or_id).await?;
-            let (hash, identity) =
-                join(self.session.module_of(id), Identity::of(&self.session, Some(&self.session.client), id))
-                    .await;
+            let (hash, identity) = join(self.session.module_of(id), Identity::of(&self.session, id)).await;
             let module = self.module(id, hash?).await?;
             Ok(Described { id, identity: identity?.map(Rc::new), module })
         };

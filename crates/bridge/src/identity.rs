@@ -1,10 +1,10 @@
-//! Which cell a number stands for. A restore can lose a cell's creation, and the number may then go to another.
+//! Which cell a number stands for. A restore can lose a cell's creation, and the cell may come back under another number.
 
 use std::fmt;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tess_protocol::catalog::{self, CellEntry};
+use tess_protocol::catalog::CellEntry;
 use tess_protocol::keys::KeyRange;
 use tess_protocol::{CellId, SubnetId, TenantId, Time};
 use tess_session::Session;
@@ -20,29 +20,23 @@ pub(super) struct Identity {
     nth: u32,
 }
 
-/// Version 18 stored the first two, as an optional name.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 enum Label {
     None,
     Name(String),
-    /// Of a cell without a name.
+    /// Version 19 stored this for a cell without a name.
     CreatedAt(Time),
 }
 
 impl Identity {
-    /// `None` if the cell does not exist. Without `client` it may be read below a height that has been seen.
-    pub(super) async fn of(
-        session: &Session,
-        client: Option<&tess_client::Client>,
-        cell: CellId,
-    ) -> Result<Option<Self>> {
-        let ranges = [CellEntry::key(cell), catalog::creation_time(cell)].map(KeyRange::only).into();
-        let pages = session.pool.allowing_any_age().read(client, cell.subnet, ranges).await?.pages;
-        let unnamed = row_in(&pages[1])?.map_or(Label::None, Label::CreatedAt);
+    /// `None` if the cell does not exist.
+    pub(super) async fn of(Session { pool, client, .. }: &Session, cell: CellId) -> Result<Option<Self>> {
+        let ranges = vec![KeyRange::only(CellEntry::key(cell))];
+        let pages = pool.allowing_any_age().read(Some(client), cell.subnet, ranges).await?.pages;
         Ok(row_in(&pages[0])?.map(|it: CellEntry| Self {
             home: it.first_home.unwrap_or(cell.subnet),
             tenant: cell.tenant,
-            label: it.name.text().map_or(unnamed, |name| Label::Name(name.to_string())),
+            label: it.name.text().map_or(Label::None, |name| Label::Name(name.to_string())),
             nth: it.nth,
         }))
     }
@@ -56,7 +50,7 @@ impl Identity {
         self.nth > 0
     }
 
-    /// Whether the two may be one cell. Nothing shows which lost cell a new one without a name stands for.
+    /// Whether the two may be one cell. One without a name is known by its number, which only its owner's word gives out again.
     pub(super) fn may_be(&self, other: &Self) -> bool {
         self == other || self.name().or(other.name()).is_none()
     }
@@ -65,7 +59,7 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self.name() {
-            Some(name) if self.nth > 1 => write!(out, "`{name}` (cell {} of that name)", self.nth),
+            Some(name) if self.nth > 0 => write!(out, "`{name}` (nth {})", self.nth),
             Some(name) => write!(out, "`{name}`"),
             None => write!(out, "a cell without a name"),
         }

@@ -5,7 +5,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod addressees;
 mod answer;
 mod api;
 mod calls;

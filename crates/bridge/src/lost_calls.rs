@@ -24,15 +24,14 @@ use super::store::{KeptCall, OpenCall, Store};
 /// How long a call waits before its cell is looked at for lost calls, and between two such looks.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(3);
 const READS_AT_ONCE: usize = 256;
-const RENUMBERED: &str = "A call can run only under the number that it was signed for. Deploy the lost cells in their first order, \
-    after another restore if need be, and start the bridge with `--lost-calls resend`. Or give the calls up with `--lost-calls discard`";
+const RENUMBERED: &str = "A call can run only under the number that it was signed for. Deploy the lost cell with that `--number` \
+    and its `--nth`, after deleting any that has its name, and start the bridge with `--lost-calls resend`. \
+    Or give the calls up with `--lost-calls discard`";
 
 /// The owner's word on the calls that are lost when the bridge starts.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LostCallsChoice {
     Resend,
-    /// The same, also to cells without names that have been created again.
-    ResendByNumber,
     Discard,
 }
 
@@ -85,7 +84,8 @@ impl LostCalls {
     }
 
     /// For a call that is lost already.
-    pub(super) fn look_again(&self) {
+    pub(super) fn note_lost(&self, session: &Session, lost: &OpenCall) {
+        self.note_kept(session, lost);
         self.whole.take();
     }
 
@@ -146,10 +146,12 @@ impl LostCalls {
         for former in numbers.into_iter().filter(|it| *it != cell) {
             for kept in store.kept_calls(former, Nonce(0))? {
                 let kept = kept?;
-                if kept.identity.as_ref() == identity && !self.is_acknowledgement(&kept) {
+                if let Some(identity) = identity.filter(|it| kept.identity.as_ref() == Some(it))
+                    && !self.is_acknowledgement(&kept)
+                {
                     return hold(format!(
                         "a restore has lost calls of this bridge to this cell, whose payments may have been made. \
-                         It was {former} then, and is {cell} now. {RENUMBERED}"
+                         {identity} was {former} then, and is {cell} now. {RENUMBERED}"
                     ));
                 }
             }
@@ -205,11 +207,7 @@ pub(super) async fn decide(
 ) -> Result<()> {
     let look = async |cell: CellId| {
         session.catch_up(cell.subnet).await?;
-        anyhow::Ok((
-            cell,
-            Identity::of(session, Some(&session.client), cell).await?,
-            first_lost(session, store, cell).await?,
-        ))
+        anyhow::Ok((cell, Identity::of(session, cell).await?, first_lost(session, store, cell).await?))
     };
     let found = stream::iter(store.cells_with_kept_calls()?).map(look).buffer_unordered(READS_AT_ONCE);
     let found: Vec<_> =
@@ -247,15 +245,6 @@ pub(super) async fn decide(
             );
             continue;
         };
-        if choice != LostCallsChoice::ResendByNumber && lost.iter().any(|it| it.identity != identity) {
-            tracing::warn!(
-                target: "tess::bridge",
-                "{} calls to cell {cell} are kept, and not sent. It has no name, and may be a new cell, so nothing shows that they were for it. \
-                 If every such cell has its old number, start the bridge with `--lost-calls resend-by-number`",
-                lost.len()
-            );
-            continue;
-        }
         let described =
             cells.describe(&cell.to_string()).await.map_err(|it| anyhow::anyhow!("{}", it.json.trim()))?;
         let fits = |call: &SignedCall| {

@@ -36,7 +36,13 @@ pub(super) async fn restored_since(
     subnet: SubnetId,
     since: Option<BlockMark>,
 ) -> Result<(bool, BlockMark)> {
-    let rows = [keys::suspected_restore(), keys::forks(), keys::cleared_restore(), keys::time_gaps()];
+    let rows = [
+        keys::suspected_restore(),
+        keys::forks(),
+        keys::cleared_restore(),
+        keys::time_gaps(),
+        keys::reported_restore(),
+    ];
     let began = Instant::now();
     let Reading { certificate, pages, .. } = loop {
         let ranges = Vec::from_iter(rows.iter().cloned().map(KeyRange::only));
@@ -54,6 +60,7 @@ pub(super) async fn restored_since(
     let forks: Vec<Fork> = row_in(&pages[1])?.unwrap_or_default();
     // Before version 18 a restore left only the height of its `realign`.
     let last = forks.iter().map(|it| it.highest).max().or(row_in::<Height>(&pages[2])?);
+    let last = last.max(row_in(&pages[4])?);
     let now = mark_of(certificate.header);
     let Some(since) = since else { return Ok((last.is_some(), now)) };
     let gaps: tess_protocol::TimeGaps = row_in(&pages[3])?.unwrap_or_default();

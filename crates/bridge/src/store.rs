@@ -78,6 +78,9 @@ pub(super) struct OpenCall {
     /// Whether signing it anew could change the name of a payment, by the module that the bridge last saw.
     #[borsh(skip)]
     pub(super) may_make_ids: bool,
+    /// Whether the replicas last said that its number stands for no cell.
+    #[borsh(skip)]
+    pub(super) lacks_cell: bool,
     /// The cell that its number stood for.
     #[borsh(deserialize_with = "unless_absent")]
     pub(super) identity: Option<Identity>,
@@ -92,7 +95,15 @@ fn unless_absent(reader: &mut impl Read) -> io::Result<Option<Identity>> {
 
 impl OpenCall {
     pub(super) fn new(call: SignedCall, key: Option<IdempotencyKey>) -> Self {
-        Self { call, key, accepted: None, asked_until: None, may_make_ids: false, identity: None }
+        Self {
+            call,
+            key,
+            accepted: None,
+            asked_until: None,
+            may_make_ids: false,
+            lacks_cell: false,
+            identity: None,
+        }
     }
 }
 

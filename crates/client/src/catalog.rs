@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tess_crypto::Hash;
-use tess_protocol::catalog::{self, CellEntry, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry, NameDigest};
+use tess_protocol::catalog::{
+    self, CellEntry, CellName, FIRST_MEMBER_NUMBER, Family, Member, ModuleEntry, NameDigest,
+};
 use tess_protocol::import::{Import, Lineage, LineageRow};
-use tess_protocol::keys::KeyRange;
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, TenantId, decode};
 
 use crate::{Error, Manager};
@@ -88,7 +90,7 @@ impl Manager {
     }
 
     /// The number after the highest that the owner has chosen on this subnet, for a cell that is living or deleted. If that would
-    /// be a member's, it is the lowest free one.
+    /// be a member's, it is the lowest free one. A restored subnet needs [`Self::number_of_name`] instead.
     pub async fn free_number(&self) -> Result<Option<u32>, Error> {
         let mut used = Vec::new();
         for key in [CellEntry::key, catalog::retired_number] {
@@ -98,6 +100,36 @@ impl Manager {
         used.sort_unstable();
         let next = Some(used.last().map_or(1, |last| last + 1)).filter(|next| *next < FIRST_MEMBER_NUMBER);
         Ok(next.or_else(|| (1..FIRST_MEMBER_NUMBER).find(|number| used.binary_search(number).is_err())))
+    }
+
+    /// Rule `delete.names`. The `nth` of the next cell with that name.
+    pub async fn next_nth(&self, name: &CellName) -> Result<u32, Error> {
+        let last = self.row(catalog::deleted_name(self.cell(0).tenant, &name.digest())).await?;
+        Ok(last.unwrap_or(0u32).saturating_add(1))
+    }
+
+    /// Rule `restore.numbers`. The first free number of that name's `nth` cell, which [`Self::create`] takes on any subnet.
+    pub async fn number_of_name(&self, name: &CellName, nth: u32) -> Result<Option<u32>, Error> {
+        for number in name.numbers(nth) {
+            if self.is_free(number).await? {
+                return Ok(Some(number));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether no cell on this chain, living or deleted, has had the number.
+    pub async fn is_free(&self, number: u32) -> Result<bool, Error> {
+        let counted = self.row(catalog::next_member_number(self.cell(0).tenant)).await?;
+        Ok(!(FIRST_MEMBER_NUMBER..counted.unwrap_or(0)).contains(&number)
+            && self.entry(number).await?.is_none()
+            && self.get(catalog::retired_number(self.cell(number))).await?.is_none())
+    }
+
+    /// Rule `restore.numbers`.
+    pub async fn has_been_restored(&self) -> Result<bool, Error> {
+        let [cleared, reported] = keys::past_restores();
+        Ok(self.get(cleared).await?.is_some() || self.get(reported).await?.is_some())
     }
 
     /// Whether the tenant has deleted a cell here, or has created a member before version 17.

@@ -1,6 +1,7 @@
 //! Tenants, modules and cells: calls to a manager, and reads of what it keeps.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,11 +16,11 @@ use tess_protocol::keys::{self, CellSummary, KeyRange};
 use tess_protocol::limits::MODULE_BYTES_MAX;
 use tess_protocol::limits::{BLOCK_BYTES_MAX, NONCES_AHEAD_MAX};
 use tess_protocol::manager::{
-    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, Controls, Create, DELETE, DELETE_MODULE,
-    DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory, ModulePart,
-    PEER_HEIGHT, RESUME, SET_FAMILY, SET_FAMILY_MODULE, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH, SUSPEND,
-    SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UPLOAD, UpgradeFrom, UpgradeStorage, UpgradeTrial,
-    Width,
+    ABANDON_IMPORT, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CREATE, CREATE_AT, Controls, Create, DELETE,
+    DELETE_MODULE, DEPLOY, END_IMPORT, IMPORT, Kept, LIMIT_MODULES, LimitModules, MEASURE_UPGRADE, Memory,
+    ModulePart, PEER_HEIGHT, RESUME, SET_FAMILY, SET_FAMILY_MODULE, SET_MEMORY, SET_PASS_POLICY, SET_WIDTH,
+    SUSPEND, SetFamily, Suspend, TRACE, Tenant, UPGRADE_FROM, UPLOAD, UpgradeFrom, UpgradeStorage,
+    UpgradeTrial, Width,
 };
 use tess_protocol::migration::Migration;
 use tess_protocol::pause::{PAUSE, Paused};
@@ -199,21 +200,33 @@ impl Manager {
         Ok(Hash::of(module))
     }
 
+    /// Rule `restore.numbers`. A subnet that has been restored takes only [`Self::number_of_name`].
     pub async fn create(&self, create: &Create) -> Result<CellId, Error> {
         self.call(CREATE, &encode(create)).await?;
         Ok(self.cell(create.number))
     }
 
-    /// Creates cells as fast as the subnet takes them, and calls `created` for each. The iterator is drawn on only
+    /// The same with any free number, for a caller who knows that no other cell has had it, even on a chain that a restore has lost.
+    /// `nth` is that of the lost cell which this one replaces, if the next count of its name is another.
+    pub async fn create_at(&self, create: &Create, nth: Option<NonZeroU32>) -> Result<CellId, Error> {
+        self.call(CREATE_AT, &encode(&(create, nth))).await?;
+        Ok(self.cell(create.number))
+    }
+
+    /// Lays out cells whose numbers say what each is, so that they have the same ones after a restore, as for [`Self::create_at`].
+    ///
+    /// It creates them as fast as the subnet takes them, and calls `created` for each. The iterator is drawn on only
     /// as there is room. After an error, cells later in the list may have been created too.
     pub async fn create_all(
         &self,
         creates: impl IntoIterator<Item = Create>,
         mut created: impl FnMut(CellId),
     ) -> Result<(), Error> {
+        let (method, no_nth) =
+            if self.has_been_restored().await? { (CREATE_AT, &[0][..]) } else { (CREATE, &[][..]) };
         self.pipeline(
-            CREATE,
-            creates.into_iter().map(|create| (create.number, encode(&create))),
+            method,
+            creates.into_iter().map(|create| (create.number, [&encode(&create), no_nth].concat())),
             |cell, _| created(cell),
         )
         .await

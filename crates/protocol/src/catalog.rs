@@ -12,8 +12,10 @@ use tess_crypto::Hash;
 use crate::keys::TENANTS;
 use crate::{CellId, Height, SubnetId, TenantId, encode};
 
-/// The members of families have numbers from here on. Owners choose the numbers of their other cells.
+/// The numbers that come from names begin here. Members of families have those, and so do new cells on a restored subnet.
 pub const FIRST_MEMBER_NUMBER: u32 = 1 << 31;
+/// How many numbers a name has. While a tenant has used under half of all, one of them is free but for a chance of 2^-64.
+const NUMBERS_OF_A_NAME: u32 = 64;
 pub const CREATORS_MAX: usize = 64;
 pub const FAMILY_SUBNETS_MAX: usize = 256;
 /// How many lists of subnets a family may have in its life. A request takes a step of its chain's 16 for each.
@@ -123,7 +125,7 @@ pub fn creation_time(cell: CellId) -> Vec<u8> {
     of_cell(CREATION_TIMES, cell)
 }
 
-/// The [`CellEntry::nth`] of the last cell of that name that has been deleted, unless that was 0 and the cell no member.
+/// The highest [`CellEntry::nth`] of a deleted cell of that name, unless that was 0 and the cell no member.
 pub fn deleted_name(tenant: TenantId, name: &NameDigest) -> Vec<u8> {
     [&deleted_names(tenant)[..], name].concat()
 }
@@ -191,10 +193,10 @@ impl CellName {
         *Hash::of(&encode(&(b"tess/name", self))).0.first_chunk().expect("it has 32 bytes")
     }
 
-    /// Rule `delete.numbers`. The numbers that the `nth` member of this name tries in turn, until one is free.
-    pub fn member_numbers(&self, nth: u32) -> impl Iterator<Item = u32> + use<> {
+    /// Rule `delete.numbers`. The numbers that the `nth` cell of this name tries in turn, until one is free.
+    pub fn numbers(&self, nth: u32) -> impl Iterator<Item = u32> + use<> {
         let name = self.digest();
-        (0..u32::MAX).map(move |attempt| {
+        (0..NUMBERS_OF_A_NAME).map(move |attempt| {
             let [a, b, c, d, ..] = Hash::of(&encode(&(name, nth, attempt))).0;
             u32::from_le_bytes([a, b, c, d]) | FIRST_MEMBER_NUMBER
         })
@@ -328,7 +330,7 @@ mod tests {
     fn a_names_digest_and_numbers_never_change() {
         let name = CellName::Member(Member { family: "lot".into(), name: "clock".into() });
         assert_eq!(u128::from_be_bytes(name.digest()), 127711562180960652204055776471068368226);
-        assert_eq!(Vec::from_iter(name.member_numbers(1).take(2)), [2613484988, 3437750101]);
+        assert_eq!(Vec::from_iter(name.numbers(1).take(2)), [2613484988, 3437750101]);
     }
 
     #[test]

@@ -203,6 +203,16 @@ pub fn cleared_restore() -> Vec<u8> {
     vec![CHAIN, 19]
 }
 
+/// The height at which the operator last ran `realign` on a chain that did not know of a restore, as after disks' snapshots.
+pub fn reported_restore() -> Vec<u8> {
+    vec![CHAIN, 40]
+}
+
+/// Rule `restore.numbers`. A subnet has been restored if it has any of these rows.
+pub fn past_restores() -> [Vec<u8>; 2] {
+    [cleared_restore(), reported_restore()]
+}
+
 /// A [`crate::manager::Tenant`].
 pub fn tenant(tenant: TenantId) -> Vec<u8> {
     [&tenants()[..], &tenant.0.to_be_bytes()].concat()

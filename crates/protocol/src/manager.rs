@@ -40,6 +40,8 @@ pub const DEPLOY: &str = "deploy";
 pub const UPLOAD: &str = "upload";
 /// Takes a [`Create`].
 pub const CREATE: &str = "create";
+/// Rule `restore.numbers`. Takes a [`Create`] whose number a lost cell may have had, and an `Option` of that cell's `nth`.
+pub const CREATE_AT: &str = "create_at";
 /// Takes an [`Upgrade`].
 pub const UPGRADE: &str = "upgrade";
 /// Takes an [`UpgradeFrom`].
@@ -269,7 +271,7 @@ impl ModulePart {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Create {
-    /// Any but 0 that the tenant has never used on this subnet.
+    /// Any but 0 that the tenant has never used on this subnet. Once that has been restored, [`CREATE`] takes only one of the name's.
     pub number: u32,
     pub name: Option<String>,
     pub module: Hash,

@@ -126,6 +126,11 @@ impl BlockContext {
 
     /// From now on, the makers that have doubted so far vouch. Returns whether a restore was suspected.
     pub fn clear_restore(&mut self) -> bool {
+        let height = self.height();
+        // Disks that go back to snapshots leave no other record.
+        if !self.router.knows_restore {
+            self.state.write(&keys::reported_restore(), &height);
+        }
         // The operator may be quicker than f + 1 makers, and a restore must leave its record all the same.
         if !self.router.knows_restore
             && let Some(Tally { began, fork, .. }) = self.state.read(&keys::restore_tally())
@@ -136,7 +141,6 @@ impl BlockContext {
         self.router.counters.witnesses.forget_questions();
         let was_suspected = self.end_suspicion();
         if was_suspected {
-            let height = self.height();
             self.state.write(&keys::cleared_restore(), &height);
         }
         was_suspected

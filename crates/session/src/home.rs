@@ -6,7 +6,8 @@
 //! client/         bridge-*.sock, on which bridges that run side by side ask each other
 //! client/NETWORK/ signed-*.json, the orders that each key has signed; bridge-*.redb, each bridge's store;
 //!                 seen*.json, the newest heights seen; subnet-* and epoch-*, the directory; calls/, those without a last verdict;
-//!                 accepted/, the blocks in which some of those were accepted; names/, the cell that each name was last seen to stand for; and locks
+//!                 accepted/, the blocks in which some of those were accepted; names/, the cell that each name was last seen to stand for;
+//!                 numbers/, those of the cells that were deployed from here; and locks
 //! ```
 //!
 //! Nonces are not kept. Each run reads its own from the subnet, so a run that is killed strands nothing.
@@ -305,6 +306,29 @@ impl Home {
         let text = serde_json::json!(cell.map(|cell| cell.to_string())).to_string();
         _ = fs::create_dir_all(self.folder.join("names"))
             .and_then(|()| fs::write(self.name_file(tenant, name), text));
+    }
+
+    /// Rule `restore.numbers`. By [`Self::note_number`], the cells that were created under that manager, each with its label.
+    pub fn noted_numbers(&self, manager: CellId) -> Result<Vec<(u32, String)>> {
+        let folder = self.numbers_under(manager);
+        let notes = names_in(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
+        let parse = |note: &String| {
+            let (number, label) = note.split_once('-')?;
+            Some((number.parse().ok()?, label.into()))
+        };
+        Ok(notes.iter().filter_map(parse).collect())
+    }
+
+    /// The note is an empty file's name, so it is never cut short. It outlasts its cell, and any restore.
+    pub fn note_number(&self, cell: CellId, label: &str) -> io::Result<()> {
+        let note = self.numbers_under(CellId { number: 0, ..cell }).join(format!("{}-{label}", cell.number));
+        fs::create_dir_all(note.with_file_name(""))?;
+        File::create(&note)?;
+        note.ancestors().take(3).try_for_each(sync_name)
+    }
+
+    fn numbers_under(&self, manager: CellId) -> PathBuf {
+        self.folder.join("numbers").join(manager.to_string())
     }
 
     /// A verifier that knows the added subnets and the epochs which earlier runs have verified, or the node that runs from this folder.

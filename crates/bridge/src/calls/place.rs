@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use hyper::StatusCode;
 use tess_client::{Error, Receipt};
+use tess_protocol::api::Rejection;
 use tess_protocol::{CellId, Failure, SignedCall, Verdict};
 use tess_session::outcomes::{self, Method};
 use tokio::time::{sleep, timeout};
 
 use super::{AnswerSender, Calls};
-use crate::addressees::Check;
 use crate::answer::Answer;
 use crate::identity::Identity;
 use crate::lost_calls::LOOK_INTERVAL;
@@ -24,7 +24,6 @@ use crate::{disk, freshness};
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// By this long after a state was read, every replica that still takes calls has reached it.
 const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
-const ADDRESSEE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A call's place among those under way, through which its answers reach the requests that wait for them.
 pub(super) struct Place {
@@ -46,10 +45,8 @@ impl Place {
                 Err(answer) => return self.tell(answer),
             };
             self.await_store(&open.call, calls.store.add(open.clone(), record)).await;
-            let Some(sent) = self.send(&open).await else { return };
-            let Some((answer, verdict)) = self.last_answer(&mut open, Some(method), sent).await else {
-                return;
-            };
+            let sent = calls.send(&open);
+            let (answer, verdict) = self.last_answer(&mut open, Some(method), sent).await;
             if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
                 calls.cells.forget(&request.cell);
             }
@@ -66,65 +63,19 @@ impl Place {
         method: Option<Rc<Method>>,
         sent: tess_client::Answer<Receipt>,
     ) {
-        let Some((answer, verdict)) = self.last_answer(&mut open, method, sent).await else { return };
+        let (answer, verdict) = self.last_answer(&mut open, method, sent).await;
         if !self.end(open, answer, verdict).await {
             self.ask_for_repeat();
         }
     }
 
-    /// The client sends a cell's earlier calls along with a later one, so this waits while any of those is checked.
-    pub(super) async fn send(&self, open: &OpenCall) -> Option<tess_client::Answer<Receipt>> {
-        let (Calls { session, addressees, .. }, cell) = (&*self.calls, open.call.cell());
-        if !addressees.is_checking(cell) {
-            return Some(self.calls.send(open));
-        }
-        while !addressees.await_checks(session, cell).await {
-            self.tell_unreadable(open);
-        }
-        Box::pin(self.send_again(open, addressees.begin_check(cell))).await
-    }
-
-    fn tell_unreadable(&self, open: &OpenCall) {
-        let why = "the call's subnet cannot be read. The bridge will send the call when it can";
-        self.tell(Answer::new(StatusCode::GATEWAY_TIMEOUT, &outcomes::open(&open.call, "unknown", why)));
-    }
-
-    /// Sends the call again, unless its number now stands for another cell. It is then ended, and kept as a lost call.
-    pub(super) async fn send_again(
-        &self,
-        open: &OpenCall,
-        check: Check,
-    ) -> Option<tess_client::Answer<Receipt>> {
-        let Calls { session, addressees, lost, store, .. } = &*self.calls;
-        loop {
-            match addressees.has_changed(session, open).await {
-                Ok(false) => return Some(self.calls.send(open)),
-                Ok(true) => break,
-                Err(_) => self.tell_unreadable(open),
-            }
-            sleep(ADDRESSEE_RETRY_INTERVAL).await;
-        }
-        session.client.abandon(&open.call);
-        let why = "a restore has lost the call's cell, and its number now stands for another, so the call is not sent again";
-        let answer = Answer::new(StatusCode::BAD_GATEWAY, &outcomes::open(&open.call, "unknown", why));
-        self.await_store(&open.call, store.end(open.clone(), answer.clone(), lost.keeps_calls)).await;
-        if lost.keeps_calls {
-            lost.note_kept(session, open);
-            lost.look_again();
-        }
-        drop(check);
-        self.tell(answer);
-        None
-    }
-
     /// Sends the call until it has a verdict, or the replicas will give none. It tells what is known meanwhile.
-    /// It gives `None` if [`Self::send_again`] has ended the call.
     async fn last_answer(
         &self,
         open: &mut OpenCall,
         method: Option<Rc<Method>>,
         mut sent: tess_client::Answer<Receipt>,
-    ) -> Option<(Answer, Option<Verdict>)> {
+    ) -> (Answer, Option<Verdict>) {
         let (calls, call) = (&self.calls, &open.call.clone());
         let without_verdict = |status, word, why: &str| Answer::new(status, &outcomes::open(call, word, why));
         let mut idle_at = None;
@@ -140,11 +91,12 @@ impl Place {
                 self.await_store(call, calls.store.write(open.clone(), None)).await;
             }
             let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
+            open.lacks_cell = matches!(error.rejection(), Some(Rejection::UnknownCell(_)));
             match error {
                 Error::Pending { rejection: None, .. } => {}
                 _ if is_turned_away && is_verdict_due => {
                     let why = "the call was accepted, but the replicas no longer have its verdict. It has finished, unless a restore from a backup has lost it";
-                    return Some((without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None));
+                    return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
                 }
                 // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
                 _ if open.accepted.is_some() => {
@@ -160,12 +112,12 @@ impl Place {
                     self.tell(without_verdict(StatusCode::GATEWAY_TIMEOUT, "unknown", &why));
                 }
                 Error::Rejected(_) => {
-                    return Some((without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None));
+                    return (without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None);
                 }
                 // The replicas will not take it. It may have run before, and its nonce may now go to another call.
-                _ => return Some((without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None)),
+                _ => return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None),
             }
-            sent = Box::pin(self.send_again(open, calls.addressees.begin_check(call.cell()))).await?;
+            sent = calls.send(open);
             match open.accepted {
                 Some(accepted) => {
                     self.tell(Box::pin(freshness::pending(&calls.session, open, accepted)).await);
@@ -189,7 +141,7 @@ impl Place {
             _ => StatusCode::UNPROCESSABLE_ENTITY,
         };
         let json = outcomes::ended(&calls.session, method.as_deref(), call, &receipt).await;
-        Some((Answer::new(status, &json), Some(receipt.verdict)))
+        (Answer::new(status, &json), Some(receipt.verdict))
     }
 
     /// A call that waits may be behind nonces that a restore has lost, which the pool fills only once the bridge has looked at them.
@@ -201,10 +153,10 @@ impl Place {
         if let Ok(ending) = timeout(LOOK_INTERVAL, &mut sent).await {
             return ending;
         }
-        let (Calls { session, addressees, lost, store, .. }, cell) = (&*self.calls, open.call.cell());
+        let (Calls { session, lost, store, .. }, cell) = (&*self.calls, open.call.cell());
         let keep_looking = async {
             loop {
-                if lost.claim_look(cell) && addressees.has_changed(session, open).await.is_ok_and(|it| !it) {
+                if lost.claim_look(cell) {
                     _ = lost.look(session, store, cell, open.identity.as_ref()).await;
                 }
                 sleep(LOOK_INTERVAL).await;
@@ -231,16 +183,18 @@ impl Place {
         // The first steps of an unfinished call stand.
         let has_effect =
             matches!(verdict, Some(Verdict::Replied(_) | Verdict::Failed(Failure::Unfinished(_))));
+        // It may have run in a cell that a restore has lost.
+        let is_lost = verdict.is_none() && open.lacks_cell && open.identity.is_some();
         let (Calls { session, lost, store, .. }, is_kept) =
-            (&*self.calls, has_effect && self.calls.lost.keeps_calls);
+            (&*self.calls, (has_effect || is_lost) && self.calls.lost.keeps_calls);
         if is_kept && open.identity.is_none() {
-            open.identity =
-                Box::pin(Identity::of(session, Some(&session.client), call.cell())).await.ok().flatten();
+            open.identity = Box::pin(Identity::of(session, call.cell())).await.ok().flatten();
         }
         // Until this is on the disk the call is open there, so the next run would keep it.
         let written = store.end(open.clone(), answer.clone(), is_kept);
         let must_be_written = is_kept && open.may_make_ids || self.key.is_some();
         match is_kept {
+            true if is_lost => lost.note_lost(session, &open),
             true if open.may_make_ids => lost.note_kept(session, &open),
             true => self.calls.keep_until_checked(open),
             false => {}

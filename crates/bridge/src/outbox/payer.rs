@@ -71,7 +71,7 @@ impl Payer {
         ensure!(
             latest == nth || config.nth == Some(nth),
             "nothing is posted. This is cell {nth} of its name, but cell {latest} has been served, so a restore has lost that one. \
-             To go on with cell {latest}'s keys, delete and create it again as often as was lost. To go on with this cell's, \
+             To go on with cell {latest}'s keys, delete it, and deploy it with `--nth {latest}`. To go on with this cell's, \
              add `nth = {nth}` to the outbox's settings"
         );
         Ok(())

@@ -1,11 +1,17 @@
 //! A tenant's methods, which create cells.
+//!
+//! **`restore.numbers`.** Calls, reads and other cells name a cell by its number, and outlive a restore. A restored subnet cannot
+//! know which numbers its lost chain gave out. So from then on `create` takes only a number that comes from the cell's name and
+//! `nth`. Any other needs the owner's word that no other cell has had it: `create_at`, or an order.
+
+use std::num::NonZeroU32;
 
 use tess_crypto::Hash;
 use tess_protocol::catalog::{self, CellEntry, CellName, ModuleEntry};
 use tess_protocol::import::Import;
 use tess_protocol::limits::INIT_ARGS_BYTES_MAX;
 use tess_protocol::manager::Create;
-use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId};
+use tess_protocol::{Caller, CellId, Failure, SignedCall, TenantId, keys};
 use tess_routing::layout::{Rows, row_bytes};
 use tess_routing::{Answer, BlockContext, CellHandle, count_module_users};
 
@@ -19,8 +25,21 @@ use crate::typing::Claim;
 /// What a cell's own row, its entry in the catalog and its creation time count for in its tenant's storage.
 pub(super) const CELL_ROW_BYTES: u64 = 128;
 
+/// Rule `restore.numbers`. Who answers for a new cell's number.
+#[derive(Clone, Copy)]
+pub(super) enum Numbering {
+    Checked,
+    /// The owner, who may also give a lost cell's `nth`.
+    Vouched(Option<NonZeroU32>),
+}
+
 impl Runner<'_> {
-    pub(super) fn create(&mut self, call: &SignedCall, create: Create) -> Result<Answer, Failure> {
+    pub(super) fn create(
+        &mut self,
+        call: &SignedCall,
+        create: Create,
+        numbering: Numbering,
+    ) -> Result<Answer, Failure> {
         let Create { number, name, module, args } = create;
         let (cell, ctx) = (CellId { number, ..call.cell() }, self.ctx());
         // Rule `import.closed`.
@@ -28,8 +47,14 @@ impl Runner<'_> {
             return Err(super::import_has_not_ended());
         }
         name.as_deref().map_or(Ok(()), check_name)?;
-        let entry = new_entry(ctx, cell.tenant, module, name.map_or(CellName::None, CellName::Plain))?;
+        let mut entry = new_entry(ctx, cell.tenant, module, name.map_or(CellName::None, CellName::Plain))?;
         require_unused(ctx, cell, &entry)?;
+        match numbering {
+            Numbering::Checked => require_no_lost_number(ctx, cell, &entry)?,
+            Numbering::Vouched(None) => {}
+            Numbering::Vouched(Some(_)) if entry.nth == 0 => return Err(invalid("only a name has an `nth`")),
+            Numbering::Vouched(Some(nth)) => entry.nth = nth.get(),
+        }
         let owner = self.owner_of(cell.tenant);
         self.create_cell(cell, entry, &args, Claim::Trusted, owner, Self::invoke)
     }
@@ -159,6 +184,18 @@ pub(super) fn require_unused(ctx: &mut BlockContext, cell: CellId, entry: &CellE
         }
     }
     Ok(())
+}
+
+/// Rule `restore.numbers`.
+fn require_no_lost_number(ctx: &mut BlockContext, cell: CellId, entry: &CellEntry) -> Result<(), Failure> {
+    let is_restored = keys::past_restores().iter().any(|key| ctx.state.get(key).is_some());
+    if !is_restored || entry.nth > 0 && entry.name.numbers(entry.nth).any(|it| it == cell.number) {
+        return Ok(());
+    }
+    Err(invalid(format!(
+        "this subnet has been restored from a backup, so {cell} may have been another cell, whose calls would run in this one. \
+         Use `tess deploy` of version 20 or later. A program that always gives this cell this number can call `create_at`"
+    )))
 }
 
 /// Returns the storage that one more cell takes, if the quotas allow it.

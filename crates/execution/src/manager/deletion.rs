@@ -73,8 +73,9 @@ impl Runner<'_> {
         if nth > 0 || matches!(name, CellName::Member(_)) {
             let key = catalog::deleted_name(cell.tenant, &name.digest());
             super::cells::pay_for_name(ctx, cell.tenant, &key);
-            let is_new = ctx.state.get(&key).is_none();
-            kept += u64::from(is_new) * ctx.state.write(&key, &nth);
+            // `create_at` may have given the cell a lower count than its predecessor's.
+            let highest: Option<u32> = ctx.state.read(&key);
+            kept += u64::from(highest.is_none()) * ctx.state.write(&key, &nth.max(highest.unwrap_or(0)));
         }
         let usage = ctx.usage_mut(cell.tenant);
         usage.cells = usage.cells.saturating_sub(1);

@@ -31,9 +31,6 @@ use crate::runner::{Runner, Task};
 use crate::sandbox::Ending;
 use crate::typing::Claim;
 
-/// How many numbers a new member tries. While a tenant has used under half of them, one is free but for a chance of 2^-64.
-const NUMBERS_TRIED_MAX: usize = 64;
-
 const RESTORE_SUSPECTED: &str = "a request for a member waits while the subnet may have been restored. \
                                  If it was, its operator must run `tess realign`";
 
@@ -300,8 +297,8 @@ impl Runner<'_> {
     /// Rule `delete.numbers`. A member that is created again after a restore gets the same number, whichever other creations were lost.
     fn unused_member_number(&mut self, manager: CellId, entry: &CellEntry) -> Result<CellId, Failure> {
         let ctx = self.ctx();
-        let cells = entry.name.member_numbers(entry.nth).map(|number| CellId { number, ..manager });
-        let unused = cells.take(NUMBERS_TRIED_MAX).find(|cell| {
+        let mut cells = entry.name.numbers(entry.nth).map(|number| CellId { number, ..manager });
+        let unused = cells.find(|cell| {
             ctx.charge(cell.tenant, 3 * LOOKUP_GAS);
             ctx.open_cell(*cell).is_none() && !is_retired(ctx, *cell)
         });

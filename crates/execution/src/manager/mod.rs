@@ -35,10 +35,10 @@ use tess_protocol::introduction::{CENSUS, COMPLETE_ADMISSION, INTRODUCE, JOIN, R
 use tess_protocol::limits::NAME_BYTES_MAX;
 use tess_protocol::manager::{
     ABANDON_IMPORT, ADMIT, ANSWER_REALIGN, BARRIER, BEGIN_IMPORT, CANCEL_UPGRADE, CHECK_ROWS, CHECK_UPGRADE,
-    CREATE, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, LEARN_FAMILY, LIMIT_MODULES,
-    MEASURE_UPGRADE, PEER_HEIGHT, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_FAMILY_MODULE, SET_MEMORY,
-    SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UPLOAD, UpgradeFrom,
-    UpgradeTrial,
+    CREATE, CREATE_AT, DELETE, DELETE_MODULE, DEPLOY, END_IMPORT, END_RESTORE, IMPORT, LEARN_FAMILY,
+    LIMIT_MODULES, MEASURE_UPGRADE, PEER_HEIGHT, RANDOM, REALIGN, RESUME, SET_FAMILY, SET_FAMILY_MODULE,
+    SET_MEMORY, SET_PASS_POLICY, SET_QUOTAS, SET_WIDTH, SUSPEND, TRACE, UPGRADE, UPGRADE_FROM, UPLOAD,
+    UpgradeFrom, UpgradeTrial,
 };
 use tess_protocol::pause::PAUSE;
 use tess_protocol::restore::{AWAITS_REALIGN, LEARN_MEMBER, LEARN_OWNERS, SET_CLOSED};
@@ -46,6 +46,7 @@ use tess_protocol::{CellId, Failure, PassPolicy, SignedCall, TenantId, decode, e
 use tess_routing::layout::Rows;
 use tess_routing::{Answer, Body, CellHandle, Message, ReturnStack};
 
+use self::cells::Numbering;
 use self::census::Waiting;
 pub(crate) use self::deletion::refuse_if_deleted;
 pub(crate) use self::deployment::next_compilation;
@@ -195,7 +196,11 @@ impl Runner<'_> {
             END_RESTORE => self.end_restore(),
             DEPLOY => self.deploy(tenant, call.args(), Some(return_stack)),
             UPLOAD => self.upload(call, arguments(call)?, return_stack),
-            CREATE => self.create(call, arguments(call)?),
+            CREATE => self.create(call, arguments(call)?, Numbering::Checked),
+            CREATE_AT => {
+                let (create, nth) = arguments(call)?;
+                self.create(call, create, Numbering::Vouched(nth))
+            }
             UPGRADE => self.upgrade(call, None, arguments(call)?, Mode::Apply, return_stack),
             UPGRADE_FROM | CHECK_UPGRADE => {
                 let UpgradeFrom { from, upgrade, kept, .. } = arguments(call)?;
@@ -285,6 +290,7 @@ impl Runner<'_> {
                     | SET_WIDTH
                     | DEPLOY
                     | CREATE
+                    | CREATE_AT
                     | UPGRADE
                     | UPGRADE_FROM
                     | DELETE

@@ -25,6 +25,7 @@ use tess_routing::layout::Rows;
 use tess_routing::{Answer, Router};
 use tess_state::State;
 
+use super::cells::Numbering;
 use super::invalid;
 use super::restored::{require_awaited_owners, require_open};
 use super::stamps::Delegates;
@@ -152,7 +153,7 @@ impl Runner<'_> {
             Task::Deploy(wasm) => self.deploy(call.cell().tenant, &wasm, None),
             Task::Create(create) => {
                 let cell = CellId { number: create.number, ..call.cell() };
-                let answer = self.create(call, create)?;
+                let answer = self.create(call, create, Numbering::Vouched(None))?;
                 // Rule `orders.same-cell`.
                 self.ctx().state.write(&catalog::creation_time(cell), &tess_protocol::Time::default());
                 Ok(answer)

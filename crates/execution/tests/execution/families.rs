@@ -123,7 +123,7 @@ fn a_member_gets_no_number_that_the_owner_has_used() {
     let mut net = Net::of(1);
     let [house] = net.probes([0]);
     set_everywhere(&mut net, &family(&[0], &[house]));
-    let numbers = Vec::from_iter(lot("a").member_numbers(1).take(3));
+    let numbers = Vec::from_iter(lot("a").numbers(1).take(3));
     net.probe(0, SHOP, numbers[0]);
     net.probe(0, SHOP, numbers[1]);
     net.manage(manager(0, SHOP), DELETE, &encode(&numbers[1]));

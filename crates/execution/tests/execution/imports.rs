@@ -97,7 +97,7 @@ fn vase() -> Member {
 #[test]
 fn a_member_gets_no_number_that_the_counter_of_version_16_has_passed() {
     let mut net = Net::of(1);
-    let counter = CellName::Member(vase()).member_numbers(1).next().unwrap() + 1;
+    let counter = CellName::Member(vase()).numbers(1).next().unwrap() + 1;
     let house =
         load_probe(&mut net, 0, &[Part::NextMemberNumber(counter), Part::Family("lot".into(), family(0))]);
     end(&mut net, 0);

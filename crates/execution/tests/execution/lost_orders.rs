@@ -65,7 +65,8 @@ fn a_lost_order_changes_no_cell_that_has_taken_its_cells_number() {
         restore(&mut net, 0, &rows);
         net.wait(1);
         net.grants(OWNER, manager(0, GOVERNORS), END_RESTORE, &());
-        assert!(net.grants(OWNER, manager(0, SHOP), CREATE, &creation()));
+        assert!(!net.grants(OWNER, manager(0, SHOP), CREATE, &creation()), "rule `restore.numbers`");
+        assert!(net.grants(OWNER, manager(0, SHOP), CREATE_AT, &(creation(), None::<u32>)));
 
         let failure = net.give_again(&lost);
 

@@ -29,9 +29,8 @@ pub(crate) struct Args {
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LostCalls {
     /// Send the same bytes again, so that their payments keep their keys
+    #[value(alias = "resend-by-number")]
     Resend,
-    /// The same, also to cells without names that have been created again under their old numbers
-    ResendByNumber,
     /// Give them up for good
     Discard,
 }
@@ -43,7 +42,6 @@ pub(crate) fn run(
     let config = config.as_deref().map_or_else(|| Ok(Config::default()), Config::read)?;
     let lost_calls = lost_calls.map(|choice| match choice {
         LostCalls::Resend => LostCallsChoice::Resend,
-        LostCalls::ResendByNumber => LostCallsChoice::ResendByNumber,
         LostCalls::Discard => LostCallsChoice::Discard,
     });
     let (runtime, options) =

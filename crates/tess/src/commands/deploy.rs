@@ -1,6 +1,7 @@
 mod batches;
 mod draining;
 mod families;
+pub(crate) mod number;
 mod upgrade;
 
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
-use tess_client::{Error, Manager};
+use tess_client::Error;
 use tess_interface::Interface;
 use tess_protocol::manager::Create;
 use tess_protocol::{CellId, SubnetId};
@@ -37,6 +38,8 @@ pub(crate) struct Args {
     /// Where a new cell is to live [default: 0]
     #[arg(long)]
     pub(crate) subnet: Option<u16>,
+    #[command(flatten)]
+    pub(crate) lost: number::Lost,
     /// The arguments of the module's `init`, as for `tess call`
     #[arg(long, num_args = 1.., value_name = "JSON", allow_negative_numbers = true)]
     pub(crate) init: Vec<String>,
@@ -113,7 +116,7 @@ pub(crate) async fn deploy(
         None => {
             ensure!(!args.all, "there is no cell named `{name}`, so --all has nothing to go by");
             let init = init_args(&session, &release.wasm, &args.init).await?;
-            deployment.create(SubnetId(args.subnet.unwrap_or(0)), init, &args.upgrade).await
+            deployment.create(SubnetId(args.subnet.unwrap_or(0)), init, args).await
         }
     }
 }
@@ -140,6 +143,7 @@ pub(crate) async fn existing_cell(session: &Session, name: &str, args: &Args) ->
                  Leave --subnet out to upgrade it, or give a new cell another --name",
             cell.subnet
         );
+        args.lost.require_same(session, name, cell).await?;
     }
     Ok(existing)
 }
@@ -199,7 +203,8 @@ struct Deployment<'a> {
 }
 
 impl Deployment<'_> {
-    async fn create(&self, subnet: SubnetId, args: Vec<u8>, upgrade_words: &[String]) -> Result<()> {
+    async fn create(&self, subnet: SubnetId, args: Vec<u8>, flags: &Args) -> Result<()> {
+        let upgrade_words = &flags.upgrade;
         let (manager, tenant) = (self.session.owners_manager(subnet).await?, self.session.tenant);
         let module = manager.deploy(&self.release.wasm).await?;
         // A run that was stopped may have sent the same creation, which has had its turn only now.
@@ -221,11 +226,10 @@ impl Deployment<'_> {
         };
         let others = self.session.subnets().await?.into_iter().filter(|other| *other != subnet);
         try_join_all(others.map(check_name)).await?;
-        let create =
-            Create { number: free_number(&manager).await?, name: Some(self.name.into()), module, args };
-        let cell =
-            releasing(self.release, *self.session.output, async { Ok(manager.create(&create).await?) })
-                .await?;
+        let choice = number::choose(self.session, &manager, self.name, flags.lost).await?;
+        let create = Create { number: choice.number, name: Some(self.name.into()), module, args };
+        let created = async { Ok(choice.create(self.session, &manager, &create).await?) };
+        let cell = releasing(self.release, *self.session.output, created).await?;
         self.session.home.note_cell(tenant, self.name, Some(cell));
         // The cell exists, so a note that cannot be written must not fail the command.
         _ = self.note_unused_arguments(cell, upgrade_words).await;
@@ -253,10 +257,6 @@ impl Deployment<'_> {
         let json = json!({ "action": action, "name": self.name, "cell": cell.to_string(), "module": module, "cells": cells, "families": families, "warnings": warnings });
         self.session.output.result(json, text);
     }
-}
-
-pub(crate) async fn free_number(manager: &Manager) -> Result<u32> {
-    manager.free_number().await?.context("the tenant has used every number on this subnet")
 }
 
 /// Lets each subnet's work end, so that no call is left unknown when another fails, and then gives the first failure.

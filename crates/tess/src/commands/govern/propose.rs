@@ -337,7 +337,9 @@ async fn deployment(session: &Session, args: &deploy::Args) -> Result<Action> {
         }
         None => {
             let subnet = SubnetId(args.subnet.unwrap_or(0));
-            let number = deploy::free_number(&session.manager(subnet)).await?;
+            ensure!(args.lost.nth.is_none(), "an order takes no --nth. Submit the lost orders again instead");
+            let number =
+                deploy::number::choose(session, &session.manager(subnet), &name, args.lost).await?.number;
             let args = deploy::init_args(session, &release.wasm, &args.init).await?;
             let create = Create { number, name: Some(name), module: release.module, args };
             let deploy = deploy_task(session, [subnet], release.wasm.clone()).await?;

@@ -213,8 +213,9 @@ async fn lost_calls_run_only_in_the_cell_that_they_were_for() {
     shop.repeat_until(200, "north/place", "ann", order).await;
     drop(bridge);
 
-    for names in [&["north", "south"][..], &["north"]] {
+    for names in [&["north --number 3", "south --number 4"][..], &["north"]] {
         shop.restore_from("safe");
+        shop.site.forget_numbers();
         names.iter().copied().for_each(|name| _ = open(name));
         let _bridge = shop.bridge_with(" --lost-calls resend");
 
@@ -224,9 +225,45 @@ async fn lost_calls_run_only_in_the_cell_that_they_were_for() {
     }
 
     shop.restore_from("safe");
-    _ = ["south", "north"].map(open);
+    _ = ["south", "north --number 4"].map(open);
     let _bridge = shop.bridge_with(" --lost-calls resend");
     assert_eq!(shop.repeat_until(200, "north/place", "ann", order).await["value"], 1);
+}
+
+/// Bug 4280. The shop is deployed again from the folder that first did, and then from another, which gives it a new number.
+#[tokio::test]
+async fn a_lost_shops_paid_order_comes_back_without_a_second_charge() {
+    let shop = Shop::new(1).await;
+    let open = |flags| {
+        shop.site.json(&format!("deploy checkout.wasm --name {flags} --init {}", shop.bridge_key()))["cell"]
+            .take()
+    };
+    let pays_once = async |flags| {
+        let _bridge = shop.bridge_with(flags);
+        assert_eq!(shop.repeat_until(200, "north/place", "ann", r#"["ann", 500]"#).await["value"], 1);
+        eventually("the answer", async || shop.read("north/orders")[0][1]["Paid"].as_object().map(drop))
+            .await;
+        assert_eq!(shop.provider.charges.lock().unwrap().len(), 1);
+    };
+    shop.edit_settings("'shop'", "'north'");
+    shop.site.back_up("safe");
+    _ = ["south", "north"].map(open);
+    pays_once("").await;
+
+    shop.restore_from("safe");
+    open("north");
+    pays_once(" --lost-calls resend").await;
+
+    shop.restore_from("safe");
+    shop.site.forget_numbers();
+    let namesake = open("north");
+    let bridge = shop.bridge();
+    let (status, held) = shop.ask("/call/north/place", &["--data", r#"["bob", 500]"#]);
+    assert!(status == 503 && held.to_string().contains("`north` (nth 1) was 0.1.4 then"), "{held}");
+    drop(bridge);
+    shop.site.json(&format!("delete north --confirm {}", namesake.as_str().unwrap()));
+    open("north --number 4 --nth 1");
+    pays_once(" --lost-calls resend").await;
 }
 
 /// Bug 4280.
@@ -241,6 +278,7 @@ async fn a_cell_with_another_number_goes_on_once_its_lost_calls_are_discarded() 
     shop.repeat_until(200, "north/place", "ann", r#"["ann", 500]"#).await;
     drop(bridge);
     shop.restore_from("safe");
+    shop.site.forget_numbers();
     open("north");
 
     let _bridge = shop.bridge_with(" --lost-calls discard");
@@ -279,6 +317,7 @@ async fn swap_numbers_under_an_open_call(is_restarted: bool) {
     bridge.signal(if is_restarted { "KILL" } else { "STOP" });
 
     shop.restore_from("safe");
+    shop.site.forget_numbers();
     _ = ["north", "south"].map(open);
     let bridge = if is_restarted { shop.bridge_with(" --timeout 2") } else { bridge };
     bridge.signal("CONT");
@@ -288,7 +327,7 @@ async fn swap_numbers_under_an_open_call(is_restarted: bool) {
     assert_eq!(shop.site.json("call south add 0")["value"], 0);
     drop(bridge);
     shop.restore_from("safe");
-    _ = ["south", "north"].map(open);
+    _ = ["south", "north --number 4"].map(open);
     let _bridge = shop.bridge_with(" --lost-calls resend");
     assert_eq!(shop.repeat_until(200, "north/add", "ann", "[500]").await["value"], 500);
 }
@@ -306,13 +345,13 @@ async fn lost_calls_go_to_a_new_cell_without_a_name_only_if_the_owner_says_that_
     shop.repeat_until(200, "0.1.7/place", "ann", order).await;
     drop(bridge);
     shop.restore_from("safe");
-    open();
 
+    shop.site.expect(&format!("call 0.1.0 create --hex {create}"), 3, "`create_at`");
     let bridge = shop.bridge_with(" --lost-calls resend");
     assert_eq!(shop.call("0.1.7/place", "ann", order).0, 502);
-    assert!(fs::read_to_string(shop.site.path("bridge.log")).unwrap().contains("resend-by-number"));
     drop(bridge);
 
+    shop.site.json(&format!("call 0.1.0 create_at --hex {create}00"));
     let _bridge = shop.bridge_with(" --lost-calls resend-by-number");
     assert_eq!(shop.repeat_until(200, "0.1.7/place", "ann", order).await["value"], 1);
 }
@@ -552,10 +591,11 @@ async fn lose_the_served_cell(after_the_restore: impl Fn(&Shop, &str)) {
     let hook = Hook::of(&shop);
     shop.site.back_up("safe");
     let open = |name: &str| {
-        let cell = shop
-            .site
-            .json(&format!("deploy checkout.wasm --name {name} --init {}", shop.bridge_key()))["cell"]
-            .take();
+        let cell =
+            shop.site
+                .json(&format!("deploy checkout.wasm --name {name} --number 3 --init {}", shop.bridge_key()))
+                ["cell"]
+                .take();
         shop.site.json(&format!("call {name} place ann 500 --key .tess/bridge.key"));
         cell
     };

@@ -96,7 +96,7 @@ async fn cells_that_come_back_with_each_others_numbers_keep_their_own_keys_also_
 
     chain.restore_and_forget();
 
-    assert_eq!(["south", "north"].map(|name| chain.deploy(name)), cells);
+    assert_eq!(["south --number 3", "north --number 4"].map(|name| chain.deploy(name)), cells);
     assert_eq!(["north", "south"].map(|name| chain.key_of_anns_charge(name)), keys);
 
     chain.delete(&cells[1]);

@@ -204,9 +204,8 @@ async fn a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy() 
     assert_eq!(shop.provider.charges.lock().unwrap().len(), 1, "bug 814");
 }
 
-/// What is left of bug 4280.
+/// Bug 4280.
 #[tokio::test]
-#[should_panic(expected = "bug 4280")]
 async fn a_call_that_is_on_its_way_does_not_run_in_a_cell_that_has_taken_its_number() {
     let shop = Shop::new(1).await;
     let open = |name| shop.site.json(&format!("deploy probe.wasm --name {name}"))["cell"].take();
