@@ -1708,3 +1708,5 @@ These tests had a restored subnet give a lost cell's number to another, which it
 | `cells_that_come_back_with_each_others_numbers…`, `lose_the_served_cell`, `lost_calls_run_only_in_the_cell…` and `a_lost_order_changes_no_cell…` | They get the same numbers by `--number` or `create_at`, and assert the same |
 | `a_cell_with_another_number_goes_on…`, and the two `an_open_call_does_not_run…` | They drop the folder's notes, so that the cell comes back under another number. In the last two, the old number now stands for no cell, since the bridge no longer checks an open call against a wrong `--number` |
 | `lost_calls_go_to_a_new_cell_without_a_name…` | The owner's word is now `create_at`. Without it the calls still get 502 |
+
+Bug 814's test, `a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy`, was expected to fail, and waited for a 200. It now demands a 502, from an older folder and a new one, and through a restart.

@@ -56,7 +56,7 @@ Keeping every call until it is checked costs CPU. These are µs for each call to
 - A restored subnet that is down when a folder first serves an outbox which its settings give by id. Bug 847's tests require that such an outbox is served.
 - Which cell a call was for that version 18 left open, since that version did not store it.
 
-The last two have no test.
+[Bug 814's page](bugs/bug-814-move-forgets-idempotency-keys.md#copies-and-snapshots) says what has become of the first two, and [rule `restore.numbers`](numbers-after-a-restore.md) has ended the third.
 
 ## With the real programs
 

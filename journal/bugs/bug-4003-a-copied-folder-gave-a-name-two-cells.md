@@ -23,7 +23,7 @@ A few copies take over their peers' first height, as wiped nodes do. Over f of t
 |---|---|
 | The time of birth | The time of the last change moves with `chown -R`, which Kubernetes can run at every start. Some file systems give a file another inode at each mount |
 | It only resets the first height | Marking the copy as `restored` would make it wait for every member and subnet, and tell it that it has nothing to keep. A lost chain's disk is often a copy |
-| Not in a network of one subnet | There `realign` has nothing to compare, so each move would need an operator for nothing |
+| Not in a network of one subnet | There `realign` has nothing to compare, so each move would need an operator for nothing. [Bug 814](bug-814-move-forgets-idempotency-keys.md#copies-and-snapshots) later reversed this |
 | A launcher excuses a copy of its whole folder | All subnets have then moved together, and people do copy their projects |
 
 **Tests.** `a_folder_that_is_put_back_by_copy_counts_as_restored`, and `a_network_whose_whole_folder_is_copied_suspects_no_restore`.

@@ -111,3 +111,30 @@ No bridge can notice a repeat that neither its folder nor the chain shows. A cel
 **Tests.** `no_mix_of_key_folder_and_restore_runs_an_order_twice`, and `a_repeat_runs_once_though_its_bridge_has_a_new_key_and_a_new_folder`, which used to be expected to fail.
 
 **What is left.** Data folders that go back by copy leave no record ([bug 4003](bug-4003-a-copied-folder-gave-a-name-two-cells.md)). If the bridge's folder goes back too, everything is as it was before the call, so nothing can notice. `a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy` is expected to fail.
+
+## Copies and snapshots
+
+"Everything is as it was" held only for the files' contents. Each way of going back was listed, with what does differ.
+
+| Way | What differs | So |
+|---|---|---|
+| Data folders are copied, in a network of one subnet | Their times of birth | Rule `start.copied` now holds there too. It had been left out because `realign` has nothing to compare, but bridges and cells' numbers need the record |
+| The whole folder of `tess up` is copied | The launcher's time of birth | The nodes stay excused. The store notes that time, and doubts every subnet once it has changed |
+| Disks go back to snapshots, and the operator runs `tess realign` as the manual says | That call | It now leaves a row, though nothing was suspected |
+| The restored subnet is down when a new folder serves another's cell by id | `realign` has left its answer on that other subnet | The bridge reads that row. `tess deploy` waits for `realign`, so that the row is there |
+
+| Other option | Why not |
+|---|---|
+| Doubt every store that is a copy | Each move of a bridge would need `--forget-lost-keys`, which also silences the exact check by nonces |
+| Do not excuse a launcher's copy that has a bridge's store | Its upgrade and its deployments would wait for `realign`, for the sake of one kind of request |
+
+**Tests.** The three `a_repeat_runs_once_…` that use `go_back_and_repeat`, and `an_outbox_that_is_given_by_id_is_held_though_the_restored_subnet_is_down`.
+
+**Cost.** Moving over f folders of a lone subnet at once needs `tess realign`. Running that on a sound subnet makes bridges as wary as a restore does. A bridge in a copied launcher's folder needs the flag once. Outboxes are not held for that copy, so an id from before version 16 can still be posted under another key.
+
+**What is left, and why no rule of the bridge can end it.**
+
+- Every disk goes back to a snapshot, and nobody says so. Each byte and each time of birth is then as it was before the call. Only the clock has moved, as it does in any stop. So a rule that refuses the repeat also refuses the first request after every restart of the machine. Only the webhook and the sender remember, and a cell that names its orders uses them.
+- A cell is created on one subnet without word from another, which is then down. All that a new folder can read is the same as in bug 847, where that subnet has lost nothing and the outbox must be served.
+
+Both have a test that is expected to fail.

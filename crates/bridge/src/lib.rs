@@ -118,6 +118,7 @@ pub async fn serve(
     if let Some(choice) = options.lost_calls {
         lost_calls::decide(choice, &session, &cells, &store).await?;
     }
+    restores::doubt_a_copied_launcher(&session, &store_file, &store).await?;
     let lost = LostCalls::new(config, &store)?;
     let missed = MissedRestores::new(options.forget_lost_keys || options.lost_calls.is_some());
     let calls = Calls::resume(session.clone(), cells.clone(), store, former, lost, missed)?;

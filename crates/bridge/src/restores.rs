@@ -2,18 +2,23 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tess_client::{Page, Reading};
+use tess_node::birth;
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{BlockMark, Fork, Header, Height, SubnetId, decode};
 use tess_session::Session;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
+use super::others::StoreFile;
 use super::store::{ANSWER_LIFETIME, Store, SubnetRecord};
 use super::upstream::Sessions;
 
@@ -66,6 +71,38 @@ pub(super) async fn restored_since(
     let gaps: tess_protocol::TimeGaps = row_in(&pages[3])?.unwrap_or_default();
     let seems_lost = since.height >= now.height && since != now || gaps.contains(since.time);
     Ok((last > Some(since.height) || seems_lost && !pool.has_block(subnet, since).await?, now))
+}
+
+/// A launcher's folder that is copied whole has the nodes and the store, which may have gone back together. Rule `start.copied` excuses
+/// the nodes, so the chain records nothing. The launcher's file `born` then changes, and the store keeps its last text beside it.
+pub(super) async fn doubt_a_copied_launcher(
+    session: &Session,
+    file: &StoreFile,
+    store: &Store,
+) -> Result<()> {
+    let (born, note) = (file.client_folder().with_file_name(birth::FILE), file.path.with_extension("born"));
+    let (Some(mut now), then) = (contents(&born)?, contents(&note)?) else { return Ok(()) };
+    // The launcher may have yet to start.
+    now.push(birth::is_copy(&born).into());
+    if then.as_ref() == Some(&now) {
+        return Ok(());
+    }
+    for subnet in session.pool.network().subnet_ids() {
+        if let Some(record) = store.subnet_record(subnet)?.filter(|_| then.is_some()) {
+            let doubted_until_s = store.now_s() + ANSWER_LIFETIME.as_secs();
+            store.note_subnet(subnet, SubnetRecord { doubted_until_s, ..record }).await;
+        }
+    }
+    // A note that is cut short only raises the doubt again.
+    fs::write(&note, now).with_context(|| format!("cannot write {}", note.display()))
+}
+
+/// `None` if there is no such file.
+pub(super) fn contents(file: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", file.display())),
+    }
 }
 
 /// Tells whether a subnet was restored while the store was closed. The store may then be an older copy, and the chain has lost the

@@ -130,6 +130,11 @@ impl Manager {
         Ok(self.get(keys::suspected_restore()).await?.is_some())
     }
 
+    /// Whether that suspicion has become certain, and so will not end by itself.
+    pub async fn knows_restore(&self) -> Result<bool, Error> {
+        Ok(self.row(keys::suspected_restore()).await? == Some(true))
+    }
+
     /// Rule `restore.compared`. Returns whether a restore was suspected.
     pub async fn end_restore(&self) -> Result<bool, Error> {
         Ok(self.call(END_RESTORE, &[]).await?.verdict == Verdict::Replied(encode(&true)))

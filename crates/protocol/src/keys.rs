@@ -140,7 +140,12 @@ pub fn last_pause() -> [u8; 2] {
 
 /// Rule `realign.proof`. The answer to the last question of the `restored` subnet.
 pub fn realign_answer(restored: SubnetId) -> Vec<u8> {
-    [[CHAIN, 28], restored.0.to_be_bytes()].concat()
+    [&realign_answers()[..], &restored.0.to_be_bytes()].concat()
+}
+
+/// There is a row under this once any peer has been restored and realigned.
+pub fn realign_answers() -> Vec<u8> {
+    vec![CHAIN, 28]
 }
 
 /// The chain's [`crate::TimeGaps`].

@@ -16,13 +16,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::Hash;
-use tess_protocol::keys::KeyRange;
+use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{BlockMark, CellId, Header, NetworkId, SubnetId, catalog, decode, encode};
 use tess_session::Session;
 use tess_session::home::sync_name;
 
 use super::{Outbox, Payer};
-use crate::restores::{mark_of, restored_since};
+use crate::restores::{contents, mark_of, restored_since};
 
 /// In `DIR/client`. It has a [`Posted`] for each outbox that has been served.
 const FOLDER: &str = "outboxes";
@@ -104,15 +104,20 @@ async fn doubt_of_a_newcomer(outbox: &Outbox, payer: Payer) -> Result<Option<&'s
         return Ok(Some(RESTORED));
     }
     let (Session { pool, client, .. }, cell) = (session, payer.cell);
-    let row = vec![KeyRange::only(catalog::creation_time(cell))];
+    let rows = vec![KeyRange::only(catalog::creation_time(cell)), KeyRange::under(keys::realign_answers())];
+    let pages = pool.read(Some(client), cell.subnet, rows).await?.pages;
     // Only a cell that was created on this network since version 18 has one.
-    if pool.read(Some(client), cell.subnet, row).await?.pages[0].entries.is_empty() {
+    if pages[0].entries.is_empty() {
         if payer.origin != pool.network().id && !outbox.calls.has_former_store() {
             return Ok(Some(MOVED));
         }
         if payer.may_have_had_other_keys(&session.home.path().with_file_name(""))? {
             return Ok(Some(OLDER_BRIDGE));
         }
+    }
+    // The subnet that was restored may be down now.
+    if !pages[1].entries.is_empty() {
+        return Ok(Some(RESTORED));
     }
     let is_restored = Cell::new(restored_since(session, cell.subnet, None).await?.0);
     let ask = async |subnet| {
@@ -127,7 +132,7 @@ async fn doubt_of_a_newcomer(outbox: &Outbox, payer: Payer) -> Result<Option<&'s
     }
 }
 
-/// Data folders that go back by copy leave no record in the chain, but the folder's other notes may show it.
+/// Disks that go back to snapshots may leave no record in the chain, but the folder's other notes may show it.
 async fn has_lost_a_served_cell(session: &Session) -> Result<bool> {
     let files = match fs::read_dir(folder_of(session)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
@@ -166,13 +171,6 @@ fn folder_of(session: &Session) -> PathBuf {
 
 fn hold_beside(note: &Path) -> PathBuf {
     note.with_extension("held")
-}
-
-fn contents(file: &Path) -> Result<Option<Vec<u8>>> {
-    match fs::read(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => bytes.map(Some).with_context(|| format!("cannot read {}", file.display())),
-    }
 }
 
 fn read(file: &Path) -> Result<Option<Posted>> {

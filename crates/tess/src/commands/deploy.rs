@@ -216,7 +216,15 @@ impl Deployment<'_> {
         // This manager checks the name on its own subnet only. Of two runs that create it on two subnets at once, one either
         // finds the other's cell here, or uses up the nonce that the other has fixed for its `create` by the call above.
         let check_name = async |other| {
-            let namesake = self.session.catch_up_with(other, tenant, subnet).await?.find(self.name).await?;
+            let theirs = self.session.catch_up_with(other, tenant, subnet).await?;
+            // Only its `realign` tells this subnet, and so a bridge, that the new cell may stand for a lost one.
+            ensure!(
+                !theirs.knows_restore().await?,
+                "subnet {other} has been restored, and may have lost a cell named `{}`, so nothing was created. Its operator must first \
+                 run `tess realign`. If it never had one, add --without-subnet {other}",
+                self.name
+            );
+            let namesake = theirs.find(self.name).await?;
             ensure!(
                 namesake.is_none(),
                 "subnet {other} has a cell named `{}` after all; run this again",

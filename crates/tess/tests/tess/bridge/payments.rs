@@ -398,6 +398,24 @@ async fn a_lost_call_is_no_acknowledgement_for_sharing_the_name_of_another_cells
     shop.assert_is_held("shop/place", r#"["ann", 500]"#);
 }
 
+/// Bug 4500.
+#[tokio::test]
+async fn a_lost_call_that_was_left_unfinished_holds_its_cell_too() {
+    let shop = Shop::new(1).await;
+    let (to, then) = (json!({ "subnet": 0, "tenant": 1, "number": 1 }), probe::script(&[probe::Op::Trap]));
+    let add =
+        json!({ "to": to, "method": "add", "args": "0500000000000000", "tag": 0, "then": hex::encode(then) });
+    let bridge = shop.bridge();
+    shop.site.back_up("safe");
+    assert_eq!(shop.call("counter/run", "deal", &json!([[{ "Forward": add }]]).to_string()).0, 424);
+    drop(bridge);
+
+    shop.restore_from("safe");
+
+    let _bridge = shop.bridge();
+    shop.assert_is_held("counter/add", "[1]");
+}
+
 /// Bug 837. The lost call has made no ids, so nothing waits for the owner.
 #[tokio::test]
 async fn a_bridge_that_ran_through_the_restore_goes_on_if_it_has_kept_no_lost_call() {

@@ -1,6 +1,7 @@
 //! A bridge cannot know all that another has posted or sent. Whatever may have been done before waits for its owner's word.
 
 use tess_client::Client;
+use tess_node::birth;
 use tess_protocol::encode;
 
 use super::outboxes::Hook;
@@ -179,29 +180,118 @@ async fn a_first_bridge_needs_no_word_for_a_cell_that_only_its_owner_has_called_
     assert_eq!(shop.call("later/add", "second", "[1]").0, 200);
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Copy,
+    Snapshot,
+    SnapshotAndRealign,
+    /// The launcher's folder, with all that is in it.
+    CopyOfWhole,
+}
+
+/// Bug 814. Ann's paid order is lost by the nodes and by the bridge's folder, and is then repeated.
+async fn go_back_and_repeat(way: Way, folders: &[Folder]) {
+    let shop = Shop::new(1).await;
+    let data = shop.site.cluster.folder().data(crate::net::node(0));
+    let bridge = shop.bridge();
+    shop.order_of("bob").await;
+    shop.settle().await;
+    drop(bridge);
+    shop.copy_folder(".tess/client", "older");
+    shop.site.suffer(&[0], Fault::Kill);
+    shop.copy_folder(data.to_str().unwrap(), "older-data");
+    shop.site.suffer(&[0], Fault::Start);
+    let bridge = shop.bridge();
+    shop.order_of("ann").await;
+    shop.settle().await;
+    drop(bridge);
+
+    shop.site.suffer(&[0], Fault::Kill);
+    shop.copy_folder("older-data", data.to_str().unwrap());
+    if way != Way::Copy {
+        birth::record(&data.join(birth::FILE)).unwrap();
+    }
+    if way == Way::CopyOfWhole {
+        // As a launcher does when it finds that its folder is a copy.
+        birth::record(&shop.site.path(".tess").join(birth::FILE)).unwrap();
+    }
+    shop.site.suffer(&[0], Fault::Start);
+    if way == Way::SnapshotAndRealign {
+        shop.site.forget_heights();
+        shop.site.expect("realign 0", 0, "");
+    }
+
+    for folder in folders {
+        shop.put_back(*folder);
+        for _ in 0..2 {
+            let _bridge = shop.bridge();
+            let last =
+                async || Some(shop.call("shop/place", "ann", r#"["ann",500]"#).0).filter(|it| *it < 503);
+            assert_eq!(eventually("a last answer", last).await, 502, "bug 814");
+        }
+    }
+    let _bridge = shop.bridge_with(" --forget-lost-keys");
+    assert_eq!(shop.order_of("cy").await, 2);
+}
+
+#[tokio::test]
+async fn a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy() {
+    go_back_and_repeat(Way::Copy, &[Folder::Older, Folder::New]).await;
+}
+
+#[tokio::test]
+async fn a_repeat_runs_once_though_the_launchers_whole_folder_went_back_by_copy() {
+    go_back_and_repeat(Way::CopyOfWhole, &[Folder::Older]).await;
+}
+
+#[tokio::test]
+async fn a_repeat_runs_once_after_snapshots_that_the_operator_has_reported() {
+    go_back_and_repeat(Way::SnapshotAndRealign, &[Folder::Older, Folder::New]).await;
+}
+
 /// What is left of bug 814.
 #[tokio::test]
 #[should_panic(expected = "bug 814")]
-async fn a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy() {
-    let shop = Shop::new(1).await;
-    let copy_both = |from: [&str; 2], to: [&str; 2]| {
-        shop.site.suffer(&[0], Fault::Kill);
-        from.into_iter().zip(to).for_each(|(from, to)| shop.copy_folder(from, to));
-        shop.site.suffer(&[0], Fault::Start);
-    };
-    let data = shop.site.cluster.folder().data(crate::net::node(0));
-    let (folders, copies) = ([data.to_str().unwrap(), ".tess/client"], ["older-data", "older"]);
-    let order = async |_bridge: Running| {
-        shop.order_of("ann").await;
-        shop.settle().await;
-    };
-    copy_both(folders, copies);
-    order(shop.bridge()).await;
+async fn a_repeat_runs_once_though_every_disk_went_back_to_a_snapshot_and_nobody_said_so() {
+    go_back_and_repeat(Way::Snapshot, &[Folder::Older]).await;
+}
 
-    copy_both(copies, folders);
+/// The lost cell was on subnet 0, and is replaced on subnet 1. A new folder first serves that by its id, while subnet 0 is down.
+async fn replace_a_cell_of_a_silent_subnet(is_realigned: bool) {
+    let shop = Shop::on(Site::with_counter(crate::exports::two_subnets()).await);
+    let hook = Hook::of(&shop);
+    shop.site.back_up("safe");
+    deploy(&shop, "north", 0);
+    shop.site.restore(&[0], "safe");
+    shop.site.suffer(&[0], Fault::Start);
+    shop.put_back(Folder::New);
+    shop.site.expect("delete counter --confirm 0.1.1", 3, "must first run `tess realign`");
+    shop.site.expect("deploy probe.wasm --name north --subnet 1", 1, "may have lost a cell named `north`");
+    if is_realigned {
+        shop.site.expect("realign 0", 0, "");
+    }
+    let cell = deploy(&shop, if is_realigned { "north" } else { "north --without-subnet 0" }, 1);
+    shop.site.json("call north check_out ann basket 500 --key .tess/bridge.key");
+    shop.edit_settings("'shop'", &format!("'{cell}'"));
+    shop.put_back(Folder::New);
 
-    order(shop.bridge()).await;
-    assert_eq!(shop.provider.charges.lock().unwrap().len(), 1, "bug 814");
+    shop.site.suffer(&[0], Fault::Kill);
+
+    let _bridge = shop.bridge_with(" --timeout 3");
+    let is_held = async || hook.0.try_recv().map(|_| false).ok().or(shop.hold_in_log().map(|_| true));
+    assert!(eventually("a post or a warning", is_held).await, "bug 814");
+}
+
+#[tokio::test]
+async fn an_outbox_that_is_given_by_id_is_held_though_the_restored_subnet_is_down() {
+    replace_a_cell_of_a_silent_subnet(true).await;
+}
+
+/// What is left of bug 814.
+#[tokio::test]
+#[should_panic(expected = "bug 814")]
+async fn so_is_one_that_was_deployed_without_asking_the_restored_subnet() {
+    replace_a_cell_of_a_silent_subnet(false).await;
 }
 
 /// Bug 4280.
