@@ -19,3 +19,16 @@
 **What is left.** A buyer whom a restore has lost, and the next to get that number, use one key in turn. A copy of the lost chain has the first one's details under it.
 
 "open bug: the buyer who gets a lost one's number shares that one's sealing key" shows it. It can be fixed, by the second option above, and was not tried. Destroying the old key at the second buyer's joining was rejected: a repeated request looks the same, and would erase the buyer's own details.
+
+## A key for each account
+
+A new person's name now ends in the key of the device that opened the account, which no restore gives to another buyer. A buyer who has details keeps their person, which the office reads from the stored contact. So a change of device gives no second key, and resets no declines. Older accounts keep their names in the same way.
+
+That read would double the cost of a join. The office skips it for a number that was unused when the request began, since such an account has no details. This needs no change in the cell, where the option above needed a row for each buyer and another reply.
+
+`forget` destroys every key under the buyer's number, and those that the same device left under other numbers, unless an account still uses them. So it reaches the lost chain's copy of a buyer who has joined again.
+It also takes the key of a lost buyer who had the same number, as before. Sparing that one would risk missing a key that the buyer made on another device in the lost time.
+
+**Tests.** "the buyer who gets a lost one's number has another key…" and "a buyer keeps one key on another device…".
+
+**Cost.** 33 bytes in each person's name. One read for a change of card, and for each join after a restore until the numbers pass the lost ones or `serve` is restarted.

@@ -7,9 +7,25 @@ import { Ledger, type Due } from "./ledger.ts";
 import { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
-/** One folder may serve events of one id on several tenants or networks, and their buyers must not share keys. */
-export function personOf({ terms, cell }: Deployed, buyer: number): string {
-  return `${terms.id}/${buyer}@${terms.site.network}/${cell}`;
+/** How much of the holder's key a person's name has, in hex digits. */
+const HOLDER_DIGITS = 32;
+
+/**
+ * The person for a buyer who has no key yet. One folder may serve events of one id on several tenants or networks, and a restore
+ * gives a lost buyer's number to the next to join. None of those may share a key. Before protocol version 20 it had no holder.
+ */
+export function personOf({ terms, cell }: Deployed, buyer: number, holder: string): string {
+  return `${terms.id}/${buyer}@${terms.site.network}/${cell}/${holder.slice(0, HOLDER_DIGITS)}`;
+}
+
+/** The inverse of {@link personOf}, if the person is of this event. */
+export function partsOf(
+  { terms, cell }: Deployed,
+  person = "",
+): { buyer: number; holder?: string } | undefined {
+  const [, id, buyer, place, holder] = /^([^/]+)\/(\d+)@([^/]+\/[^/]+)(?:\/(\w+))?$/.exec(person) ?? [];
+  const isOurs = id === terms.id && place === `${terms.site.network}/${cell}`;
+  return isOurs ? { buyer: Number(buyer), holder } : undefined;
 }
 
 /** When `forget` last ran for the buyer in this folder. Details that were given before then must not be sealed under a new key. */
@@ -48,7 +64,8 @@ async function plan(
   provider: string,
 ): Promise<Erasure> {
   const { id } = event.terms;
-  if (!(await tess.read(id, "accounts", buyer))) throw new Error(`there is no buyer ${id}/${buyer}`);
+  const account = await tess.read<{ holder: string } | null>(id, "accounts", buyer);
+  if (!account) throw new Error(`there is no buyer ${id}/${buyer}`);
   const [contact, card] = await Promise.all(
     ["contacts", "cards"].map((map) => tess.read<Field | null>(id, map, buyer)),
   );
@@ -59,10 +76,32 @@ async function plan(
   const open = charges.flatMap(([entry, it]) => (it.order[0] === buyer ? { ...it, id: entry } : []));
   const own = new Set([
     ...(await namedByCards(tess, id, buyer, persons)),
-    ...persons.filter((it) => it === personOf(event, buyer) || it === contact?.person),
+    ...persons.filter((it) => partsOf(event, it)?.buyer === buyer || it === contact?.person),
+    ...(await ofLostAccounts(tess, event, persons, [
+      account.holder.slice(0, HOLDER_DIGITS),
+      partsOf(event, contact?.person)?.holder,
+    ])),
   ]);
   await requireNoUnheardPayment(id, open, provider);
   return { buyer, persons: own, fields: [contact, card, ...open.map((it) => it.card)] };
+}
+
+/** The keys of accounts that these devices had before a restore, under other numbers. Copies of the lost chain have their details. */
+async function ofLostAccounts(
+  tess: Tess,
+  event: Deployed,
+  persons: string[],
+  holders: (string | undefined)[],
+): Promise<string[]> {
+  const lost: string[] = [];
+  for (const person of persons) {
+    const parts = partsOf(event, person);
+    if (!parts?.holder || !holders.includes(parts.holder)) continue;
+    // A device can hand its account over, and then open another.
+    const contact = await tess.read<Field | null>(event.terms.id, "contacts", parts.buyer);
+    if (contact?.person !== person) lost.push(person);
+  }
+  return lost;
 }
 
 /** Before protocol version 18, a restore could leave one buyer's details under the key of another. */

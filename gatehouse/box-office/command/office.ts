@@ -1,5 +1,5 @@
 // What only the organiser's server can do for a device: vouch for its card, and carry its sign-in.
-// It keeps no state, and each request may be repeated.
+// It stores nothing, and each request may be repeated.
 
 import { createPublicKey, verify, type KeyObject } from "node:crypto";
 import { promisify } from "node:util";
@@ -9,7 +9,8 @@ import { cardStatement, detailsStatement } from "../shared/card-reference.ts";
 import { Batches } from "./batches.ts";
 import { Refused, type Bridge } from "./bridge.ts";
 import type { Fingerprints } from "./fingerprints.ts";
-import { forgottenMs, personOf } from "./forget.ts";
+import { forgottenMs, partsOf, personOf } from "./forget.ts";
+import type { Field } from "./keyring.ts";
 import type { Provider } from "./provider.ts";
 import type { Deployed, Tess } from "./tess.ts";
 
@@ -67,6 +68,8 @@ async function isSigned(statement: string, signature: string, key: KeyObject): P
 export class Office {
   readonly #enrolments: Batches<number>;
   readonly #details: Batches<boolean>;
+  /** No account from this number on has details yet. So a first join, of which there are thousands a second, needs no read. */
+  #accounts?: number;
 
   constructor(
     private readonly tess: Tess,
@@ -94,13 +97,9 @@ export class Office {
     if (!isDevices && (signed_in_to !== null || (await this.bridge.read("holders", key)).value !== null))
       throw new Refused("Only the device that has this account can change its card or its address.");
     const fingerprint = this.fingerprints.of(card.fingerprint);
-    const { value: buyer } = await this.#enrolments.call(
-      { holder: key, fingerprint, signed_in_to },
-      ENROLMENT_BYTES,
-    );
+    const { buyer, person } = await this.#account({ holder: key, fingerprint, signed_in_to });
     // A device whose clock has jumped ahead must not bar its own later changes.
     const givenMs = isDevices ? Math.min(given_ms, arrivedMs) : 0;
-    const person = personOf(this.event, buyer);
     const isForgotten = (): boolean => givenMs <= forgottenMs(this.tess, terms.id, buyer);
     if (isForgotten()) throw new Refused(FORGOTTEN);
     const details = { card: { person, value: card.token }, contact: { person, value: contact } };
@@ -115,6 +114,21 @@ export class Office {
       });
     if (!isNewest) throw new Refused("You have given a card again since, and that one is in use.");
     return { buyer, height, given_ms: givenMs, label: card.label };
+  }
+
+  /** Opens the holder's account if need be. A buyer keeps one person for as long as its key lasts, whichever device has the account. */
+  async #account(args: {
+    holder: string;
+    fingerprint: string;
+    signed_in_to: number | null;
+  }): Promise<{ buyer: number; person: string }> {
+    const firstNew = this.#accounts ?? (await this.bridge.read<number>("buyers")).value ?? 0;
+    const { value: buyer } = await this.#enrolments.call(args, ENROLMENT_BYTES);
+    this.#accounts = Math.max(this.#accounts ?? firstNew, buyer + 1);
+    const earlier =
+      buyer < firstNew ? (await this.bridge.read<Field>("contacts", buyer)).value?.person : undefined;
+    const isOwn = earlier !== undefined && partsOf(this.event, earlier)?.buyer === buyer;
+    return { buyer, person: isOwn ? earlier : personOf(this.event, buyer, args.holder) };
   }
 
   /** A new key has no pass, so it cannot carry its own approval. This server cannot change whom that signs in. */

@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test, type TestContext } from "node:test";
+import { toHex } from "@tessellate/client";
 import { tess } from "../../../sdk/typescript/tests/network.ts";
 import { until } from "../drill/crowd.ts";
-import type { Buyer } from "../shared/buyer.ts";
+import { Buyer } from "../shared/buyer.ts";
 import { toJson } from "../shared/json.ts";
 import { keyFile, publicKey } from "./earlier-release.ts";
 import { keyring, openSale, organiser, read, referenceOf } from "./sale.ts";
@@ -252,16 +253,38 @@ test("a key that seals two buyers' details is destroyed only if both are named",
   assert.deepEqual(areOpen(), [false, false]);
 });
 
-// What is left of bug 4005. The keyring is as a buyer leaves it whose joining a restore has lost.
-test("open bug: the buyer who gets a lost one's number shares that one's sealing key", async () => {
-  const { number } = await organiser.join("4005");
-  const personOf = (buyer: number): string => read("contacts", String(buyer)).person;
-  const lost = personOf(number).replace(`/${number}@`, `/${number + 1}@`);
+const personOf = (buyer: number): string => read("contacts", String(buyer)).person;
+const hasKey = (person: string): boolean => keyring().some((it) => JSON.parse(it).person === person);
+
+// Bug 4005. The keyring is as Ann leaves it if a restore has lost her joining under the next number.
+test("the buyer who gets a lost one's number has another key, and erasing the lost one destroys both of hers", async () => {
+  const ann = await organiser.join("4005");
+  const [present, lost] = [ann.number, ann.number + 1].map((number) =>
+    personOf(ann.number).replace(`/${ann.number}@`, `/${number}@`),
+  );
   tess("sealing", "key", lost);
-  const keys = keyring();
 
-  const next = await organiser.join("4006");
+  const bob = await organiser.join("4006", { name: "Bob", email: "bob@example.org" });
+  assert.equal(bob.number, ann.number + 1);
+  assert.notEqual(personOf(bob.number), lost);
 
-  const isShared = personOf(next.number) === lost && keyring().length === keys.length;
-  assert(isShared, "the bug is gone, so turn this assertion round");
+  await organiser.run("forget", `summer/${ann.number}`, "--confirm");
+  assert.deepEqual([present, lost].map(hasKey), [false, false]);
+  assert.equal(read("contacts", String(bob.number)).value.name, "Bob");
+});
+
+test("a buyer keeps one key on another device, and is not erased with the first device's next account", async () => {
+  const first = await organiser.join("4141");
+  const [person, device] = [personOf(first.number), new Buyer(organiser.device())];
+  const contact = { name: "Cy", email: "cy@example.org" };
+  await organiser.run("restore", `summer/${first.number}`, toHex(device.session.key));
+  await organiser.killServer();
+  await organiser.serve();
+
+  await device.enrol(organiser.verify(device, "4142"), contact);
+  assert.equal(personOf(first.number), person);
+
+  const next = await first.buyer.enrol(organiser.verify(first.buyer, "4143"), contact);
+  await organiser.run("forget", `summer/${next}`, "--confirm");
+  assert.equal(read("contacts", String(first.number)).value.name, "Cy");
 });
