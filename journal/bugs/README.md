@@ -863,3 +863,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4721 | [slow clocks hid a restore from a page whose last block was lost](bug-4721-slow-clocks-hid-an-old-backup.md) |
 | 4722 | [the reload after a restore wiped a scan's verdict](bug-4722-a-reload-wiped-a-scans-verdict.md) |
 | 4660 | [two names can pick one number](bug-4660-two-names-pick-one-number.md) (open) |
+| 4622 | [a far bridge sent one call for each round trip](bug-4622-a-far-bridge-sent-one-call-at-a-time.md) |
+| 4623 | [a paid call that was open at a restore was dropped](bug-4623-a-paid-open-call-was-dropped.md) |
+| 4624 | [a lost release freed a paid call's key](bug-4624-a-lost-release-freed-a-paid-key.md) |

@@ -11,7 +11,7 @@ mod place;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hyper::StatusCode;
@@ -377,7 +377,12 @@ impl Calls {
         let call = client.sign_typed(pool.network().id, cell, &request.method, &args, Some(method.args_type));
         let call = call.map_err(Answer::bad_request)?;
         let record = self.history.note_signed(&call, origin);
-        Ok((OpenCall { may_make_ids, identity, ..OpenCall::new(call, key) }, record, method))
+        let (signed_at, signed_after) = (Some(Instant::now()), self.missed.last_block(cell.subnet));
+        Ok((
+            OpenCall { may_make_ids, identity, signed_at, signed_after, ..OpenCall::new(call, key) },
+            record,
+            method,
+        ))
     }
 
     /// The cached module makes no ids, but an upgrade may have come before the call. So it is kept until a read shows that none has.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join, try_join_all};
 use tess_interface::{Interface, Item};
-use tess_protocol::{CellId, SubnetId};
+use tess_protocol::{CellId, SignedCall, SubnetId};
 use tess_session::outcomes::Method;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -48,6 +48,13 @@ pub(super) struct Module {
     pub(super) methods: HashMap<String, Rc<Method>>,
     /// Whether a call may make ids, here or in a cell that it is forwarded to.
     pub(super) may_make_ids: bool,
+}
+
+impl Module {
+    /// Whether it has the call's method, with the types that the call was signed for.
+    pub(super) fn takes(&self, call: &SignedCall) -> bool {
+        self.methods.get(call.method()).map(|it| it.args_type) == call.args_type()
+    }
 }
 
 impl Cells {

@@ -17,6 +17,7 @@ mod freshness;
 mod history;
 mod http;
 mod identity;
+mod interrupted;
 mod lost_calls;
 mod neighbours;
 mod others;
@@ -115,6 +116,9 @@ pub async fn serve(
 
     task::spawn_local(session.clone().fail_over());
     let cells = Rc::new(Cells::new(session.clone()));
+    if config.keep_calls {
+        interrupted::set_aside_unfit(&session, &cells, &store).await?;
+    }
     if let Some(choice) = options.lost_calls {
         lost_calls::decide(choice, &session, &cells, &store).await?;
     }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{CellId, Nonce, SignedCall, decode};
+use tess_protocol::{CellId, Nonce, decode};
 use tess_session::Session;
 
 use super::answer::Answer;
@@ -191,7 +191,10 @@ async fn first_lost(session: &Session, store: &Store, cell: CellId) -> Result<Op
 }
 
 /// `None` if the cell does not exist, as when it has been deleted, or has yet to be deployed again.
-async fn next_nonce(Session { pool, client, .. }: &Session, cell: CellId) -> Result<Option<Nonce>> {
+pub(super) async fn next_nonce(
+    Session { pool, client, .. }: &Session,
+    cell: CellId,
+) -> Result<Option<Nonce>> {
     let ranges = vec![KeyRange::only(keys::cell(cell)), KeyRange::only(keys::nonce(cell, &client.public()))];
     let pages = pool.allowing_any_age().read(Some(client), cell.subnet, ranges).await?.pages;
     let next = pages[1].entries.first().map_or(Ok(Nonce(0)), |(_, row)| decode(row))?;
@@ -247,11 +250,8 @@ pub(super) async fn decide(
         };
         let described =
             cells.describe(&cell.to_string()).await.map_err(|it| anyhow::anyhow!("{}", it.json.trim()))?;
-        let fits = |call: &SignedCall| {
-            described.module.methods.get(call.method()).map(|it| it.args_type) == call.args_type()
-        };
         // A call with other types would only use up its nonce.
-        if let Some(unfit) = lost.iter().position(|it| !fits(&it.call)) {
+        if let Some(unfit) = lost.iter().position(|it| !described.module.takes(&it.call)) {
             tracing::warn!(
                 target: "tess::bridge",
                 "{} lost calls to cell {cell} wait, because `{}` was signed for another release. Deploy that, and start the bridge with --lost-calls again",

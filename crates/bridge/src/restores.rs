@@ -112,11 +112,17 @@ pub(super) struct MissedRestores {
     is_vouched_for: bool,
     /// By subnet, the store's time until which it is in doubt.
     doubts: RefCell<HashMap<SubnetId, Rc<OnceCell<u64>>>>,
+    /// The last that this run has noted of each subnet.
+    blocks: RefCell<HashMap<SubnetId, BlockMark>>,
 }
 
 impl MissedRestores {
     pub(super) fn new(is_vouched_for: bool) -> Self {
-        Self { is_vouched_for, doubts: RefCell::default() }
+        Self { is_vouched_for, doubts: RefCell::default(), blocks: RefCell::default() }
+    }
+
+    pub(super) fn last_block(&self, subnet: SubnetId) -> Option<BlockMark> {
+        self.blocks.borrow().get(&subnet).copied()
     }
 
     pub(super) async fn is_in_doubt(
@@ -137,6 +143,7 @@ impl MissedRestores {
                 (false, true) => store.now_s() + ANSWER_LIFETIME.as_secs(),
                 (false, false) => last.map_or(0, |it| it.doubted_until_s),
             };
+            self.blocks.borrow_mut().insert(subnet, block);
             drop(store.note_subnet(subnet, SubnetRecord { block, doubted_until_s }));
             anyhow::Ok(doubted_until_s)
         };
@@ -149,6 +156,7 @@ impl MissedRestores {
         let note = async |subnet| {
             let doubted_until_s = self.doubted_until_s(session, store, subnet).await?;
             let (_, block) = restored_since(session, subnet, None).await?;
+            self.blocks.borrow_mut().insert(subnet, block);
             store.note_subnet(subnet, SubnetRecord { block, doubted_until_s }).await;
             anyhow::Ok(())
         };

@@ -10,7 +10,6 @@ mod summary;
 
 use std::collections::HashMap;
 use std::fs::{File, Permissions};
-use std::io::{self, Read};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
@@ -25,7 +24,9 @@ use redb::{
 };
 use tess_client::Acceptance;
 use tess_crypto::Hash;
-use tess_protocol::{BlockMark, CellId, NetworkId, Nonce, SignedCall, SubnetId, Time, decode, encode};
+use tess_protocol::{
+    BlockMark, CellId, NetworkId, Nonce, SignedCall, SubnetId, Time, decode, encode, or_default,
+};
 use tokio::sync::oneshot;
 
 pub(super) use self::kept_calls::KeptCall;
@@ -78,19 +79,15 @@ pub(super) struct OpenCall {
     /// Whether signing it anew could change the name of a payment, by the module that the bridge last saw.
     #[borsh(skip)]
     pub(super) may_make_ids: bool,
-    /// Whether the replicas last said that its number stands for no cell.
+    /// Only if this run has signed it.
     #[borsh(skip)]
-    pub(super) lacks_cell: bool,
-    /// The cell that its number stood for.
-    #[borsh(deserialize_with = "unless_absent")]
+    pub(super) signed_at: Option<Instant>,
+    /// The cell that its number stood for. The rows of version 18 and older end before this.
+    #[borsh(deserialize_with = "or_default")]
     pub(super) identity: Option<Identity>,
-}
-
-/// The rows of version 18 and older end before this field.
-fn unless_absent(reader: &mut impl Read) -> io::Result<Option<Identity>> {
-    let mut rest = Vec::new();
-    reader.read_to_end(&mut rest)?;
-    if rest.is_empty() { Ok(None) } else { borsh::from_slice(&rest) }
+    /// A block that its subnet had before it was signed. The rows of version 19 end before this.
+    #[borsh(deserialize_with = "or_default")]
+    pub(super) signed_after: Option<BlockMark>,
 }
 
 impl OpenCall {
@@ -101,7 +98,8 @@ impl OpenCall {
             accepted: None,
             asked_until: None,
             may_make_ids: false,
-            lacks_cell: false,
+            signed_at: None,
+            signed_after: None,
             identity: None,
         }
     }

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use hyper::StatusCode;
 use tess_client::{Error, Receipt};
-use tess_protocol::api::Rejection;
 use tess_protocol::{CellId, Failure, SignedCall, Verdict};
 use tess_session::outcomes::{self, Method};
 use tokio::time::{sleep, timeout};
@@ -18,7 +17,7 @@ use crate::lost_calls::LOOK_INTERVAL;
 use crate::request::CallRequest;
 use crate::rooms::Room;
 use crate::store::OpenCall;
-use crate::{disk, freshness};
+use crate::{disk, freshness, interrupted};
 
 /// How often the replicas are asked about an accepted call that they turn away.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -91,7 +90,6 @@ impl Place {
                 self.await_store(call, calls.store.write(open.clone(), None)).await;
             }
             let (why, is_turned_away) = (error.to_string(), error.rejection().is_some());
-            open.lacks_cell = matches!(error.rejection(), Some(Rejection::UnknownCell(_)));
             match error {
                 Error::Pending { rejection: None, .. } => {}
                 _ if is_turned_away && is_verdict_due => {
@@ -169,13 +167,21 @@ impl Place {
     }
 
     /// Returns whether the request has ended with the call.
-    async fn end(&self, mut open: OpenCall, answer: Answer, verdict: Option<Verdict>) -> bool {
-        let call = &open.call.clone();
+    async fn end(&self, mut open: OpenCall, mut answer: Answer, verdict: Option<Verdict>) -> bool {
+        let (Calls { session, lost, store, .. }, call) = (&*self.calls, &open.call.clone());
         if verdict.is_some() {
-            self.calls.lost.note_verdict(&self.calls.session, call.cell());
+            lost.note_verdict(session, call.cell());
         }
-        // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
-        if verdict == Some(Verdict::Failed(Failure::other_types())) {
+        let has_other_types = verdict == Some(Verdict::Failed(Failure::other_types()));
+        let is_unfit = has_other_types || verdict == Some(Verdict::Failed(Failure::UnknownMethod));
+        let is_dropped = verdict.is_none() && open.may_make_ids && lost.keeps_calls;
+        let may_have_run = (is_unfit || is_dropped)
+            && open.identity.is_some()
+            && Box::pin(interrupted::may_have_run(session, &open, lost.keeps_calls)).await;
+        if is_unfit && may_have_run {
+            answer = interrupted::answer(&open);
+        } else if has_other_types {
+            // It was encoded for a module that the cell no longer has. It has not run and never can, so the key is still free.
             self.await_store(call, self.calls.store.write(OpenCall { key: None, ..open }, Some(answer)))
                 .await;
             return false;
@@ -183,10 +189,8 @@ impl Place {
         // The first steps of an unfinished call stand.
         let has_effect =
             matches!(verdict, Some(Verdict::Replied(_) | Verdict::Failed(Failure::Unfinished(_))));
-        // It may have run in a cell that a restore has lost.
-        let is_lost = verdict.is_none() && open.lacks_cell && open.identity.is_some();
-        let (Calls { session, lost, store, .. }, is_kept) =
-            (&*self.calls, (has_effect || is_lost) && self.calls.lost.keeps_calls);
+        let is_lost = is_dropped && may_have_run;
+        let is_kept = has_effect && lost.keeps_calls || is_lost;
         if is_kept && open.identity.is_none() {
             open.identity = Box::pin(Identity::of(session, call.cell())).await.ok().flatten();
         }

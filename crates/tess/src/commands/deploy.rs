@@ -221,7 +221,7 @@ impl Deployment<'_> {
             ensure!(
                 !theirs.knows_restore().await?,
                 "subnet {other} has been restored, and may have lost a cell named `{}`, so nothing was created. Its operator must first \
-                 run `tess realign`. If it never had one, add --without-subnet {other}",
+                 run `tess realign`",
                 self.name
             );
             let namesake = theirs.find(self.name).await?;

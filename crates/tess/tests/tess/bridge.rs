@@ -3,6 +3,7 @@
 mod calls;
 mod hard_queries;
 mod indexes;
+mod interrupted;
 mod large_modules;
 mod neighbours;
 mod outboxes;

@@ -269,9 +269,11 @@ async fn replace_a_cell_of_a_silent_subnet(is_realigned: bool) {
     shop.site.expect("deploy probe.wasm --name north --subnet 1", 1, "may have lost a cell named `north`");
     if is_realigned {
         shop.site.expect("realign 0", 0, "");
+    } else {
+        shop.site.suffer(&[0], Fault::Kill);
     }
     let cell = deploy(&shop, if is_realigned { "north" } else { "north --without-subnet 0" }, 1);
-    shop.site.json("call north check_out ann basket 500 --key .tess/bridge.key");
+    shop.site.json(&format!("call {cell} check_out ann basket 500 --key .tess/bridge.key"));
     shop.edit_settings("'shop'", &format!("'{cell}'"));
     shop.put_back(Folder::New);
 
