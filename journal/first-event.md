@@ -69,4 +69,11 @@ Its pool has [the changes of any pool](pool-cpu.md). Their gain in a gateway was
 
 A standard sale of 9,000 events a second, for 12 s on one core of gateways, was less disturbed. It answered 2,641 to 3,281 in every second after the first, and everything in the end.
 
-On a quiet machine, 3edafb86 broke no promise and answered every event. **It missed two limits:** the worst 5 s had 66% of the best rate, and all were served after 118 s. Version 17 had 84% on another machine, and the two were not run in turn.
+On a quiet machine, 3edafb86 first had 66% of the best rate in its worst 5 s, where version 17 had once had 84%. We took that for a loss, and ran the two in turn. None of these runs broke a promise, or left an event unanswered.
+
+| | The best rate | The worst 5 s, % (90) | All served after, s (110) |
+|---|---|---|---|
+| 98e1ef2c | 5,029; 5,335; 5,518 | 71; 69; 86 | 107; 96; 107 |
+| 3edafb86 | 5,038; 6,075; 5,595 | 95; 60; 85 | 92; 115; 98 |
+
+So no loss is shown, and the line is still missed. The ramp's best rate varies by a fifth, and sets both the load and the mark: the newer code's worst run had the highest.
