@@ -61,6 +61,28 @@ fn nodes_that_start_in_turn_with_a_fast_clock_do_not_add_up_their_votes() {
     assert!(error < 2 * SECOND, "P14: block time is {error:?} out");
 }
 
+/// Bug 4700. Nodes with true clocks are heard, but hear no heartbeat themselves, so theirs echo nothing. Under half of the clocks are fast.
+#[test]
+fn nodes_that_run_but_echo_nothing_leave_no_majority_to_fast_clocks() {
+    for (nodes, fast, deaf) in [(7, 3, 2), (13, 5, 4), (13, 6, 3)] {
+        let mut sim = Sim::new(Setup { nodes, real_signatures: false, ..Setup::default() });
+        let all = usize::from(nodes);
+        sim.run_for(3 * SECOND);
+        sim.kill(0..all);
+        sim.jump_clock(0..fast, 3_600);
+        sim.deafen(all - deaf..all, true);
+
+        sim.start(0..all);
+        sim.run_for(10 * SECOND);
+        sim.deafen(all - deaf..all, false);
+        sim.run_for(5 * SECOND);
+
+        let time = sim.status(fast).unwrap().certificate.unwrap().header.time;
+        let error = Duration::from_micros(time.0.abs_diff(sim.now().0));
+        assert!(error < 2 * SECOND, "P14: block time is {error:?} out, with {nodes} nodes");
+    }
+}
+
 /// All heartbeats are lost, and so are all other blocks and the votes for them. Returns that block's hash, once it is made.
 fn pass_only_a_block_that_is_dated_ahead(sim: &mut Sim) -> Rc<OnceCell<BlockHash>> {
     let dated_ahead = Rc::new(OnceCell::new());
