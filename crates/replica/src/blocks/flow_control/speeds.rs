@@ -5,9 +5,9 @@
 //! of its last eight blocks, or in as many as took 500 ms. The slowest is left out, so that one pause does not
 //! pass for a slow machine.
 //!
-//! The *needed speed* is the (n - f)-th quickest. A node that has sent no share for four certificates, or for two
-//! and a second, counts as the slowest, unless it had signed those heights. So liars can lower that speed no further than to an honest node's, as they could by
-//! falling silent. A block's *cost* is what it takes at that speed, or what it took here if that is more.
+//! The *needed speed* is the (n - f)-th quickest. A node that has sent no share for four certificates and 200 ms,
+//! or for two and a second, counts as the slowest, unless it had signed those heights. So liars can lower that speed no further
+//! than to an honest node's, as they could by falling silent. A block's *cost* is what it takes at that speed, or what it took here if that is more.
 //! `admission.window`, `making.room` and `gas.long-rounds` go by that cost. A node is *slow* if it takes
 //! twice as long as the median node.
 //!
@@ -31,6 +31,8 @@ const MEASURED_TIME: Duration = Duration::from_millis(500);
 const BLOCK_GAS_MIN: u64 = 1_000_000;
 /// A node that keeps up sends a share for each certificate, however far away it is.
 const ABSENT_AFTER_HEIGHTS: u64 = 3;
+/// Liars that hold their shares back can make any number of certificates come at once, between two shares of such a node.
+const PRESENT_FOR: Duration = Duration::from_millis(200);
 /// After this long it may have missed only one, since a slow node's certificates are far apart.
 const ABSENT_AFTER: Duration = Duration::from_secs(1);
 /// Rule `making.room`. It is enough to keep the needed node busy while the next block is agreed on.
@@ -115,8 +117,10 @@ impl Speeds {
     fn present(&self) -> impl Iterator<Item = (NodeIndex, Speed)> {
         (0..).map(NodeIndex).zip(&self.heard).filter_map(|(node, heard)| {
             let (Heard { speed, height, at }, (certified, certified_at)) = ((*heard)?, self.certified);
-            let missed_max = if certified_at.since(at) < ABSENT_AFTER { ABSENT_AFTER_HEIGHTS } else { 1 };
-            (node == self.me || certified.above(height) <= missed_max).then_some((node, speed))
+            let silence = certified_at.since(at);
+            let missed_max = if silence < ABSENT_AFTER { ABSENT_AFTER_HEIGHTS } else { 1 };
+            (node == self.me || silence < PRESENT_FOR || certified.above(height) <= missed_max)
+                .then_some((node, speed))
         })
     }
 
@@ -251,6 +255,22 @@ mod tests {
         let peers = [15, 10, 10, 10, 10, 10, 10, 10, 9_999, 9_999, 9_999, 9_999];
 
         assert_eq!(Node::new().play(10, 10, &peers), 15);
+    }
+
+    /// Bug 4701.
+    #[test]
+    fn nor_do_they_by_completing_many_certificates_at_once() {
+        let mut node = Node::new();
+        node.play(10, 10, &[15, 10, 10, 10, 10, 10, 10, 10, 9_999, 9_999, 9_999, 9_999]);
+        let (height, speed) = (node.0.certified.0.plus(6), node.0.heard[12].unwrap().speed);
+        (9..13).for_each(|liar| node.0.receive(node.1, NodeIndex(liar), height, speed));
+        let speed = node.0.heard[2].unwrap().speed;
+        (2..9).for_each(|near| node.0.receive(node.1, NodeIndex(near), height, speed));
+
+        node.0.set_certified(node.1, height);
+
+        let block = Execution { gas: 10_000_000, took: 10 * MS, period: 50 * MS };
+        assert_eq!(node.0.executed(node.1, height.next(), block), 15 * MS);
     }
 
     #[test]
