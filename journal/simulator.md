@@ -152,9 +152,28 @@ and the network then released the vote through `inject`, which showed it to the 
 
 ## Seed 170505136
 
-**This one is open.** In a subnet of four, a block that was dated 5.2 s ahead was notarized, where the observer excuses about 4.7 s. The clocks led by 2.3, 3.0 and 5.2 s, and by an hour, so no promise covers it. It fails on builds from before the changes to admission too.
+In a subnet of four, a block that was dated 5.2 s ahead was notarized, where the observer excuses about 4.7 s. The clocks led by 2.3, 3.0 and 5.2 s, and by an hour. We first thought that the observer's excuse was too narrow.
 
-The node that led by 3.0 s was fetching a snapshot, and its heartbeats echoed nothing. Rule `time.clocks` takes no reading from such a heartbeat, so after a second the maker had three clocks, whose median was 5.2.
-We think that the observer counts that node as heard, and so takes the median of four. We have not confirmed that, and have changed neither the observer nor the rule.
+We played the seed again at 98e1ef2c, printing every node's readings. The scenario had made the node that led by 3.0 s deaf to consensus, so its heartbeats echoed nothing. The maker heard it every 200 ms, gave it no vote, and took the median of the other three.
+The observer was right: that is [bug 4700](bugs/bug-4700-unread-clocks-had-no-vote.md), which also strikes with under half of the clocks wrong. With its fix, the seed passes at that commit.
 
-Seed 170509594 fails the same assertion, on the earlier build too. Its four clocks led by one minute to an hour, and one node had just gone silent. We have not traced it further.
+## Seed 170509594
+
+This one fails the same assertion at 98e1ef2c, with that fix too. The nodes did what the rules say, and the observer knew more than they could.
+
+| Second | Node 0 | Node 1 | Node 2 | Node 3 | The nodes' median | The observer's excuse |
+|---|---|---|---|---|---|---|
+| 27.5 | +240 s | | +240 s, and last heard | +61 s | | |
+| 27.8 | | | paused | | | |
+| 28.2 | +240 s | +120 s | set right while paused | +61 s | +120 s | +120 s |
+| 28.9 | +240 s | +3,720 s | | +61 s | +240 s | +121 s |
+
+At 28.9 the three voters held node 2's last reading, which counts for 4 s. Without it the median of the rest is +240 s too. Only a clock that was set right inside a paused process gives less, and the observer counts that one.
+Had nobody touched that clock, every message would be the same, and the observer would excuse the block. So no change of a node can pass this seed and still follow three clocks of four.
+Three clocks were wrong, so no promise is at stake. We have not widened the check. A search that fails it with a clock that was set right in a paused or cut-off node has met this case again.
+
+## Coordinates and tables
+
+The memo knows signatures one by one, so no story had used a batch's equation, the tables for members' keys, or the message `Coordinates`. The failpoint `OwnEquations` now has a story check signatures as a real node without IFMA does, on any x86 processor.
+In `coordinates.rs`, liars tell each honest node another of ten things: the truth, nothing, negated points, second encodings, junk, one flipped bit, another call's, swapped ones, and too few or too many. They do so for good calls, for a forged one, and for others' batches.
+All calls ran once, and no node differed. With the check of an x's sign taken out, two honest nodes computed different roots, so the story can fail. Seeds still use the memo, which is several times quicker.

@@ -8,6 +8,7 @@ use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand_chacha::ChaCha12Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
+use tess_failpoints::Failpoint;
 
 use crate::ed25519::decode;
 use crate::equation::{Challenged, Equation};
@@ -57,7 +58,7 @@ pub enum BatchLibrary {
 impl Default for BatchLibrary {
     fn default() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if !is_x86_feature_detected!("avx512ifma") {
+        if !is_x86_feature_detected!("avx512ifma") || Failpoint::OwnEquations.is_set() {
             return Self::Own;
         }
         Self::Commonware
@@ -195,12 +196,13 @@ impl SignatureBatch {
 
     fn all_hold(&self, entries: &[Entry], found: Option<&mut Vec<Coordinates>>) -> bool {
         // The memo knows signatures one by one, however each replica happens to group them. So does the stand-in.
-        if memo::is_enabled() || crate::stand_in::is_on() {
+        if memo::is_enabled() && !Failpoint::OwnEquations.is_set() || crate::stand_in::is_on() {
             return entries.iter().all(|entry| self.is_valid(entry));
         }
         #[cfg(target_arch = "x86_64")]
         if entries.iter().all(|entry| entry.is_known) {
             let unproven = crate::known_keys::unproven(entries, |it| (self.key(&it), self.bytes(&it)));
+            tess_failpoints::probe!("keys: tables prove a signature", unproven.len() < entries.len());
             return self.hold_without_tables(&unproven, None);
         }
         self.hold_without_tables(entries, found)

@@ -89,6 +89,8 @@ impl Scratch {
             let (points, are_right) =
                 curve.complete(&places.map(|it| terms[it].point), &places.map(|it| terms[it].x));
             curve.addends(&points).scatter(&mut self.addends, places);
+            tess_failpoints::probe!("coordinates: a true one is used", are_right[0]);
+            tess_failpoints::probe!("coordinates: a false one is replaced", !are_right[0]);
             unknown
                 .extend(four.iter().zip(are_right).filter(|(_, is_right)| !is_right).map(|(place, _)| place));
         }

@@ -11,6 +11,7 @@ mod clocks;
 mod cold_states;
 mod command;
 mod controls;
+mod coordinates;
 mod counts;
 mod deep_paths;
 mod durability;
