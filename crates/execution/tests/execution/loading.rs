@@ -118,3 +118,23 @@ fn the_first_block_of_a_new_version_waits_for_no_unused_module() {
     assert!(matches!(net.verdict(call), Verdict::Replied(_)));
     assert_eq!(std::fs::read_dir(cache.path()).unwrap().count(), 1);
 }
+
+/// What is left of bug 228. No block's gas bounds the wait for modules that are resident and yet must be compiled again.
+#[test]
+#[should_panic(expected = "bug 228")]
+fn a_tenant_that_calls_all_its_modules_after_an_upgrade_pays_for_the_wait() {
+    let (mut net, cache) = (Net::of(1), tempfile::tempdir().unwrap());
+    net.subnets[0].twin = None;
+    let attack = modules(8, 24);
+    let (cells, _) = net.install(SHOP, &attack);
+    let usual_gas = call_each(&mut net, &cells);
+    tess_failpoints::set_only([Failpoint::NoCompilerThreads]);
+    net.subnets[0].executor =
+        Executor::new(net.network.clone(), Default::default(), Some(cache.path().into()));
+
+    let gas = call_each(&mut net, &cells);
+
+    let compiled = std::fs::read_dir(cache.path()).unwrap().count() as u64;
+    let owed = compiled * validate(&attack.modules[0]).unwrap();
+    assert!(gas >= usual_gas + owed, "bug 228: one block compiled {compiled} modules for nothing");
+}
