@@ -1710,3 +1710,25 @@ These tests had a restored subnet give a lost cell's number to another, which it
 | `lost_calls_go_to_a_new_cell_without_a_name…` | The owner's word is now `create_at`. Without it the calls still get 502 |
 
 Bug 814's test, `a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy`, was expected to fail, and waited for a 200. It now demands a 502, from an older folder and a new one, and through a restart.
+
+## Beside the last fix of bug 700
+
+[A right answer now comes before going on unaided](checking-a-replay.md#what-no-rule-can-have), so **the first three rows demand less than they did.** Nobody but their author has checked these changes yet.
+
+| Test | Change |
+|---|---|
+| Four stories of splits in `durability.rs`, and `a_subnet_that_splits_five_to_eight…` on processes | After the operator's restart, they follow the manual's new step for nodes that stay bound. They assert the same counts, and the stories also that only wrong nodes were bound |
+| `five_nodes_that_miscompute_one_block_alike_all_repair_themselves` | They still repair their states unaided, but the subnet now goes on only after that step. It needed no operator before |
+| The seeds, ordeals and unscripted trials | Once a bare quorum is healed, the trial takes that step for a node that it has made miscompute, and that stays bound for 2 s. No deadline is longer. A probe counts how often, and no story of a bare quorum has this help |
+| The liar `Echo` | It also repeats unsigned headers. Otherwise node 0 signed nothing wrong, and nobody was misled |
+| `a_hold_keeps_to_its_counts` | Its p99 was 9.53 trips for a bound of 9.5, though no header is compared while it measures. Four seeds gave 9.20 to 9.40 before, and 9.27 to 9.53 after. The trips are now a test of their own, four times as long and with the same bounds, as a buy's are. That gives 9.33 to 9.40 before, and 9.40 after |
+
+## A second reader of three of version 18's changes
+
+The reader wrote none of them, and compared 98e1ef2c with ca33fa14.
+
+| File | Verdict |
+|---|---|
+| `two_chains.rs` | As strict. `replay_alone` moved out of a closure, word for word. The two tests of bug 4463 are new |
+| `ordeal.rs` | As strict. `Sim::backup` has the body of `checkpoint_of`, and `Sim::restore` restarts each victim on a fork of it, as the old line did. No draw was added, so each seed has its story |
+| `flood.rs` | Version 18 changed neither file of that name. Version 19 changed the drills' (af0653df): it notes when each call was sent, to report the longest wait. It sends the same calls, and judges nothing less |

@@ -34,8 +34,8 @@ This was the hard part. A node that flips a bit signs a wrong header, repairs it
 | Only a later certificate | One flipped bit stops a bare quorum for good |
 | The rival shares that it saw | They are lost at a restart, which is just how an operator ends a dispute |
 | Peers' logs, for the first contradicted height | Unsound. A later header on the same wrong state may have been certified, so each needs its own evidence |
-| 2f + 1 peers that signed others | Sound against liars, but a subnet that split eight to five could never go on by itself |
-| **More than f peers that passed the height without signing that header** | Chosen. It is the threshold of `headers.wrong` |
+| More than f peers that passed the height without signing that header | Chosen at first, as the threshold of `headers.wrong`. One liar defeats it |
+| **More than 2f such peers** | Chosen since version 20, [with a rule that keeps a bare quorum from needing them](#ruling-the-liar-out) |
 
 "Did not sign" must not be confused with "does not remember". A wiped node beside one that lagged would be f + 1, and wiping a node is what a worried operator tries first. So a peer speaks only for heights between the first and the last
 header that its own log has held. Below its highest certificate it has dropped its headers, and sends that certificate instead.
@@ -56,7 +56,7 @@ A setting in node.toml would be left there, and switch the check off for ever. S
 
 A round has three syncs where it had two, and a call waits for one more. The log has one worker, so that sync may also queue behind a vote's, or delay one. Slow disks therefore share it with a vote ([bug 1324](bugs/bug-1324-header-sync-on-slow-disks.md)).
 
-A liar can deny what it signed, and a node with a rewound disk does so in good faith. With n - f nodes replaying wrongly, and enough others that never signed, that frees them. A wiped node is not bound at all.
+A wiped node is not bound at all, and counts among the f.
 If all nodes replay wrongly from older checkpoints, and one has a checkpoint past the slip, they fetch its snapshot. At first nothing made sure of that ([bug 1323](bugs/bug-1323-disowned-nodes-never-fetch.md)).
 
 ## A damaged log denies nothing that it may have lost
@@ -64,30 +64,54 @@ If all nodes replay wrongly from older checkpoints, and one has a checkpoint pas
 At first a node spoke for every height between its log's first and last header, though the log had reported holes. `a_node_with_a_damaged_log_does_not_deny_what_it_may_have_signed` showed another past being certified that way.
 Such a node now denies a header only if it holds another for that height, or the height is of its present life. So a wrong node in a bare quorum may stay bound if a second node's log is damaged, which is more than f faults.
 
-## Why a liar cannot be ruled out
+## Why more than f denials were not enough
 
 A node signed H, and its replay gives another header. Of its peers, 2f deny H and compute the same as it does now. The other f are silent.
 
-- In one run it had flipped a bit, and f nodes are dead. It must go on, or one mended node stops a bare quorum for good (`a_node_that_signed_wrong_headers_is_freed_though_the_quorum_needs_it`).
+- In one run it had flipped a bit, and f nodes are dead. It should go on, or one mended node stops a bare quorum.
 - In the other, it certified H with the f silent nodes and f liars, and only a liar saw the certificate and gave it to a client. The liars now deny H. The last f never signed it, and replay as wrongly as this node. It must stay bound.
 
-Its disk and its messages are the same in both, so any rule fails in one. A rewound disk is a liar in good faith: it looks like a node that stopped before it signed.
-Demanding 2f + 1 denials would choose the other way. We keep this one, since the second run needs liars and a fault of determinism on more than f honest nodes, and the first only dead nodes and one flipped bit.
-We then built the other rule. It ends that case, and breaks nine of the 18 other stories of wrong states that we played: six in which a bare quorum mends one node, five nodes that miscompute alike,
-and both splits that an operator's restart ends. Each of those would need `headers.disowned`, which gives up the same safety by hand, and [bug 3661](bugs/bug-3661-a-wrong-state-in-a-bare-quorum.md) could not be fixed. So it is not in.
-`a_liar_frees_no_node_that_replays_wrongly` is expected to fail. There two nodes are bound and two deny, which looks just like a subnet that had split two to two.
-
-### Why no narrower rule helps
-
-The two runs leave the node the same disk and the same messages, so more evidence is the only way out. These were weighed, by reasoning, against a second pair of runs.
+Its disk and its messages are the same in both, so any rule for *freeing* it fails in one. A rewound disk is a liar in good faith. For three versions we served the first run, and listed the second as a wrong answer that could not be fixed.
+Demanding 2f + 1 denials, and nothing else, was built once. It broke nine of the 18 stories of wrong states, among them all six in which a bare quorum mends one node. These narrower rules were weighed by reasoning.
 
 | The node is freed only if | Why the runs still look alike |
 |---|---|
 | the deniers have *signed* the rival header | The last f replay wrongly and were never bound, so they sign it. So do the liars |
 | the deniers signed the rival before the node's restart | The liars choose when the node sees their shares, and the last f can have executed the block late, by the wrong rules |
-| it found its mistake in the life in which it signed | A restart between the flipped bit and the repair would then stop a bare quorum for good, and restarting is how an operator ends a dispute |
+| it found its mistake in the life in which it signed | A repair executes the block again too, and can go as wrong as a replay |
 | the build is the same as when it signed | [Bug 701](bugs/bug-701-restart-after-a-wide-turn.md), the only wrong replay that we have seen, had one build |
 | certificates needed more than n - f logs | Nothing would be certified with f nodes down |
 
-So a rule keeps one of two things. Either a node whose state is wrong repairs it, and the subnet goes on without an operator once n - f nodes are sound (P48), or no reply changes though execution is not deterministic *and* a node lies.
-The first is promised, and the second is outside [the assumptions](../SECURITY.md#limits).
+## Ruling the liar out
+
+Every one of those looks for evidence *after* the signature. The argument takes for granted that the node in the first run has signed its flipped bit, and it need not have. So the threshold is now 2f + 1, which alone gives safety:
+f + 1 of the deniers are truthful, so at most n - f - 1 nodes have signed. Rule `headers.compared` then keeps the first run from arising. A node that the quorum may need signs only what f peers have computed too.
+
+| Who compares before signing | A calm subnet of 13 | With four nodes down | A flipped bit needs the operator |
+|---|---|---|---|
+| Nobody | Under 53 messages a round for a node. Holds take 7.0 trips at the median | A call takes 139 ms at the median | whenever the quorum is bare |
+| Everybody | 62 messages, and 8.1 trips | as below | never |
+| **A node that is not spare** | as for nobody, but for the first three heights after a start | 154 ms | only if f nodes stop between their votes for that block and their shares |
+
+The figures are the simulator's, at a round trip of 30 ms. The second row would put a trip on every call of the main job, for a fault that has never been seen. The threshold is f peers, and not a quorum: the sound nodes of a bare quorum then still sign, which `headers.wrong` needs to tell the wrong one to fetch the state.
+
+What counts as *spare* took four tries.
+
+| A peer counted if | What went wrong |
+|---|---|
+| it had signed one of our last three headers | Peers that were only 170 ms late made five nodes compare. In `liars_who_claim_to_be_slow_turn_no_call_away` a call took 1.15 s, for 0.5 |
+| it had signed our last certified header, or the one before | The same. It also showed [bug 4701](bugs/bug-4701-a-burst-of-certificates.md) |
+| an agreeing share of its had *arrived* since then | That story's waits were as before in four seeds of six, and 0.9 s in two. But a peer that had died still counted for two heights, which is 3 s in an idle subnet. With a quarter of all faults being wrong states, 4 seeds of 222 stopped |
+| **that, and it has voted in the newest finalized round** | Those four seeds pass without the operator |
+
+A node that comes back from a snapshot has kept none of the shares that it then waits for. So `that_subnet_answers_within_5_s_if_the_node_was_away_for_60_s` took 5.4 s, for 4.9. A node that has signed a height now answers a peer's unsigned header with its own, once.
+
+## What no rule can have
+
+The two runs above still look alike, so the first now waits. These cases need one of the absent nodes to return, or [the operator](../docs/operate/repairs.md#a-node-that-stays-bound):
+
+- A node signs a wrong header while it is spare, and f others stop before they have signed that height, or before any certificate of it has reached a disk or that node. That is f + 1 faults at once.
+- Over f nodes sign the same wrong header, as in a split of five to eight. With f liars that header could have a certificate. A lasting split needed the operator before too, but only for a restart, and a passing one needed none.
+- f liars repeat a node's wrong header, and then refuse to deny it.
+
+The way out is the old file, `disown-headers-through-H`. It would be dangerous on a node whose *replay* is wrong, so the manual allows it here only on a node that has logged over f denials. That is the old rule, with a person who vouches that nobody lies.

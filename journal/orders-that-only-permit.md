@@ -43,4 +43,4 @@ For 2231 a completed recovery rounds the count of handovers up to 10,000. A seco
   The order alone now admits nobody, and `tess` asks all subnets first. What is left equals a backup from just after the admission.
   Rule `restore.suspected` came later, and could refuse every order from before a restore. That would protect only backups from before the admission, and each lost tenant would need a new order.
 - **700.** Demanding 2f + 1 denials would stop every subnet that has split eight to five, or has one repaired node beside f dead ones, until its operators override the check. The case that it would prevent needs liars and a fault of determinism on over f honest nodes,
-  and wiped nodes would still not be bound. [No rule serves both](checking-a-replay.md#why-a-liar-cannot-be-ruled-out).
+  and wiped nodes would still not be bound. [No rule serves both](checking-a-replay.md#what-no-rule-can-have), and we later chose the other way.

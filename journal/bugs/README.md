@@ -866,3 +866,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4622 | [a far bridge sent one call for each round trip](bug-4622-a-far-bridge-sent-one-call-at-a-time.md) |
 | 4623 | [a paid call that was open at a restore was dropped](bug-4623-a-paid-open-call-was-dropped.md) |
 | 4624 | [a lost release freed a paid call's key](bug-4624-a-lost-release-freed-a-paid-key.md) |
+| 4700 | [three fast clocks of seven moved block time by an hour](bug-4700-unread-clocks-had-no-vote.md) |
+| 4701 | [liars who held their shares back could pass for the slowest needed nodes](bug-4701-a-burst-of-certificates.md) |

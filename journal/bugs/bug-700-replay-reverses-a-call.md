@@ -30,4 +30,8 @@ A node even ignored a certificate that it had logged, if its replay differed fro
 - `liars_cause_no_flood_by_sending_the_largest_batches_faster_than_blocks_take_them` allows a p99 of 1 s, on seeds 0 and 1. Seeds 0 to 5 gave 860, 910, 940, 870, 950 and 1,010 ms without the sync,
   and 830, 1,080, 910, 930, 880 and 860 with it. So the sync costs nothing there, but about one course in six passes the limit. The test is unchanged.
 
-**What was left.** A damaged log or a liar could help free nodes that all replay wrongly. The first is fixed, and the second cannot be without stopping a bare quorum: see the last two sections of [the design](../checking-a-replay.md).
+**What was left.** A damaged log or a liar could help free nodes that all replay wrongly. Both are fixed, the second in version 20: a node is freed only by over 2f denials, and one that the quorum may need compares a header before it signs. [The design](../checking-a-replay.md#ruling-the-liar-out) has the options and what they cost.
+
+- `a_liar_frees_no_node_that_replays_wrongly` and `f_liars_free_no_node_though_f_more_never_signed` fail with the old threshold.
+- `one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down` fails without the comparison.
+- `a_bit_that_flips_just_as_f_nodes_stop_waits_for_one_of_them_or_the_operator` shows the price, and both ways out.

@@ -4,3 +4,4 @@ pub(crate) mod certifier;
 pub(crate) mod group_commit;
 pub(crate) mod share_combiner;
 pub(crate) mod signed_headers;
+pub(crate) mod withheld_shares;

@@ -9,6 +9,7 @@ use tess_protocol::{Height, NodeSet, SubnetId, Time};
 use tess_replica::WorkerKind;
 
 use crate::Sim;
+use crate::logged::Logged;
 use crate::nemesis::{faults, members};
 use crate::node::Node;
 
@@ -126,10 +127,27 @@ impl Sim {
     /// The same, but they get it wrong again when they repair themselves, so many times in all.
     pub fn miscompute_often(&mut self, nodes: impl IntoIterator<Item = usize>, times: u32) {
         for number in nodes {
+            let height = self.observer.notarized(self.nodes[number].identity.node.subnet).next();
+            self.miscompute_at(height, times, number);
+        }
+    }
+
+    /// Restarts it, to get the state wrong so many times when it comes to that height.
+    pub fn miscompute_at(&mut self, height: Height, times: u32, number: usize) {
+        self.kill([number]);
+        let node = &mut self.nodes[number];
+        (node.miscomputes_from, node.has_miscomputed, node.may_diverge) = (Some((height, times)), true, true);
+        self.boot(number);
+    }
+
+    /// Rule `headers.disowned`. Restarts them, as an operator would who gives up all the headers that they have signed.
+    pub fn disown_headers(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for number in nodes {
             self.kill([number]);
-            let node = &mut self.nodes[number];
-            node.miscomputes_from = Some((self.observer.notarized(node.identity.node.subnet).next(), times));
-            node.may_diverge = true;
+            let disk = &self.nodes[number].disk;
+            if let Some(last) = Logged::read(disk, Height::GENESIS).last_header() {
+                disk.open(&format!("disown-headers-through-{last}")).expect("the disk has room for a name");
+            }
             self.boot(number);
         }
     }

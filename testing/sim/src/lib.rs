@@ -22,6 +22,7 @@ mod meddling;
 mod nemesis;
 mod node;
 mod observer;
+mod operator;
 mod ordeal;
 mod probes;
 mod scenarios;

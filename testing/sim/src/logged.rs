@@ -60,6 +60,10 @@ impl Logged {
         self.durable.headers.extend(headers);
     }
 
+    pub(crate) fn last_header(&self) -> Option<Height> {
+        self.durable.headers.iter().map(|header| header.height).max()
+    }
+
     /// Rule `headers.logged`. Whether the message has a signature on a header that is not in the log.
     pub(crate) fn lacks_header_of(&self, message: &PeerMessage) -> bool {
         matches!(message, PeerMessage::HeaderShare(HeaderShare { header, .. }) | PeerMessage::Stream(StreamMessage::Signature(header, _))

@@ -39,6 +39,7 @@ pub(crate) struct Node {
     pub(crate) miscomputes_from: Option<(Height, u32)>,
     /// For its next start.
     pub(crate) other_rules_from: Option<Height>,
+    pub(crate) has_miscomputed: bool,
     /// From being made to miscompute until it has been seen to recover.
     pub(crate) may_diverge: bool,
     /// Added to each job of a worker.
@@ -209,6 +210,7 @@ impl Node {
             leavers: Vec::new(),
             miscomputes_from: None,
             other_rules_from: None,
+            has_miscomputed: false,
             may_diverge: false,
             slowness: BTreeMap::new(),
             sync_time: Duration::ZERO,

@@ -12,6 +12,7 @@ use tess_protocol::{CellId, Epoch, Height, SubnetId, Time};
 
 use crate::audit::audit;
 use crate::nemesis::{Nemesis, faults, members};
+use crate::operator::Operator;
 use crate::scenarios::Scenario;
 use crate::setup::pick;
 use crate::workload::Workload;
@@ -252,9 +253,10 @@ pub(crate) fn finalized(sim: &Sim, subnet: SubnetId) -> Height {
 }
 
 pub(crate) fn recover(sim: &mut Sim, pulse: &mut Pulse, healed: &[usize], workload: &Workload) -> Duration {
-    let start = sim.now();
+    let (start, mut operator) = (sim.now(), Operator::default());
     loop {
         pulse.step(sim);
+        operator.free_bound_nodes(sim, healed);
         let waited = sim.now().since(start);
         if workload.unanswered().next().is_none() && all(sim, healed, |status| status.phase == Phase::Serving)
         {

@@ -57,6 +57,7 @@ use tess_protocol::{
 
 use crate::certification::share_combiner::ShareCombiner;
 use crate::certification::signed_headers::SignedHeaders;
+use crate::certification::withheld_shares::WithheldShares;
 use crate::outbox::Outbox;
 use crate::{HeaderShare, PeerMessage, Speed};
 
@@ -104,6 +105,7 @@ pub(crate) struct Certifier {
     reached_by_peers: Height,
     certificates: VecDeque<Certificate>,
     pub(crate) signed: SignedHeaders,
+    pub(crate) withheld: WithheldShares,
     /// Rule `headers.logged`. The shares that wait for the disk, oldest first.
     unsynced: VecDeque<HeaderShare>,
     own_share: Option<HeaderShare>,
@@ -148,7 +150,7 @@ struct Question {
 struct Tally {
     /// The header of each node's first share, unchecked. An honest node signs no second header (rule `signer.one-header`).
     signed: BTreeMap<NodeIndex, Header>,
-    /// The header that each node last said it has computed, if this is a stop.
+    /// The header that each node last said it has computed, without signing it.
     computed: BTreeMap<NodeIndex, Header>,
     /// The shares, by header.
     shares: BTreeMap<Header, Shares>,
@@ -238,6 +240,7 @@ impl Certifier {
             reached_by_peers: Height::GENESIS,
             certificates: VecDeque::new(),
             signed,
+            withheld: WithheldShares::new(subnet.members.len(), subnet.quorum()),
             unsynced: VecDeque::new(),
             own_share: None,
             speed: Speed::default(),
@@ -258,6 +261,7 @@ impl Certifier {
     pub(crate) fn change_epoch(&mut self, subnet: &Subnet) -> Result<(), threshold::Error> {
         (self.epoch, self.combiner, self.own_share) = (subnet.epoch, ShareCombiner::new(subnet)?, None);
         self.last_header = None;
+        self.withheld.clear();
         self.unsynced.clear();
         self.tallies.clear();
         Ok(())
@@ -278,6 +282,7 @@ impl Certifier {
         self.certificates.retain(|older| older.header.height < self.executed);
         self.certificates.extend(certificate);
         (self.own_share, self.last_header) = (None, None);
+        self.withheld.clear();
         self.asked.height = self.asked.height.min(self.executed);
         (self.divergence.is_repairing, self.diverged) = (false, None);
         self.divergence.impassable = None;
@@ -441,22 +446,60 @@ impl Certifier {
             out.broadcast(PeerMessage::ComputedHeader(header));
             return false;
         }
-        let shares = self.tallies.entry(header.height).or_default().shares_of(self.network, header);
-        let Some((share, signature)) = sign(shares) else { return false };
+        let tally = self.tallies.entry(header.height).or_default();
+        for (peer, _) in tally.signed.iter().filter(|(node, theirs)| **node != self.me && **theirs == header)
+        {
+            self.withheld.note_agreement(*peer, header.height);
+        }
+        let Some((share, signature)) = sign(tally.shares_of(self.network, header)) else { return false };
         let valid_from =
             if self.valid.contains(&header.height) { self.valid.start } else { header.height.next() };
         let (epoch, is_unhurried, speed) = (self.epoch, false, self.speed);
-        self.unsynced.push_back(HeaderShare {
-            epoch,
-            header,
-            share,
-            signature,
-            valid_from,
-            is_unhurried,
-            speed,
-        });
-        self.signed.log(header, out);
+        self.withheld.push(HeaderShare { epoch, header, share, signature, valid_from, is_unhurried, speed });
+        // Once over f peers have shown this header, each of them has the f that it waits for.
+        if !self.withheld.is_spare_at(header.height, self.height())
+            && self.peers_computing(&header) <= self.faults()
+        {
+            probe!("certifier: a header is compared before it is signed");
+            out.broadcast(PeerMessage::ComputedHeader(header));
+        }
+        self.log_compared(out);
         true
+    }
+
+    fn peers_computing(&self, header: &Header) -> usize {
+        self.tallies.get(&header.height).map_or(0, |it| it.peers_signing(self.me, |theirs| theirs == header))
+    }
+
+    /// Rule `headers.compared`. Logs the headers whose shares need no longer be withheld.
+    fn log_compared(&mut self, out: &mut Outbox) {
+        let (me, faults, certified) = (self.me, self.faults(), self.height());
+        let is_confirmed = |header: &Header| {
+            let tally = self.tallies.get(&header.height);
+            tally.map_or(0, |it| it.peers_signing(me, |theirs| theirs == header)) >= faults
+        };
+        while !self.signed.is_contradicted()
+            && let Some(share) = self.withheld.take(certified, is_confirmed)
+        {
+            self.unsynced.push_back(share);
+            self.signed.log(share.header, out);
+        }
+    }
+
+    /// The lowest height whose share has yet to leave.
+    pub(crate) fn first_unsent(&self) -> Option<Height> {
+        self.unsent().next().map(|header| header.height)
+    }
+
+    fn unsent(&self) -> impl Iterator<Item = Header> {
+        self.unsynced.iter().map(|share| share.header).chain(self.withheld.headers())
+    }
+
+    /// Whether one more peer that shows this header may let this replica sign it.
+    pub(crate) fn awaits(&self, header: &Header) -> bool {
+        self.last_header == Some(*header)
+            || self.withheld.headers().any(|ours| ours == *header)
+                && self.peers_computing(header) + 1 >= self.faults()
     }
 
     /// Only for the design of `replica/unexecuted.rs`. The share vouches for no batch, and asks nobody to wait for this replica.
@@ -510,25 +553,27 @@ impl Certifier {
         }
     }
 
-    pub(crate) fn receive_computed_header(&mut self, from: NodeIndex, header: Header) {
-        self.tally(header.height).into_iter().for_each(|tally| _ = tally.computed.insert(from, header));
+    /// Rule `headers.compared`. A peer that was far behind has kept none of the shares that it now waits for, so it is told once more.
+    pub(crate) fn receive_computed_header(&mut self, from: NodeIndex, header: Header, out: &mut Outbox) {
+        let me = self.me;
+        if let Some(tally) = self.tally(header.height)
+            && tally.computed.insert(from, header).is_none()
+            && let Some(ours) = tally.signed.get(&me)
+        {
+            out.tell(from, PeerMessage::ComputedHeader(*ours));
+        }
     }
 
     /// Returns that header once, when a quorum has computed the same.
     pub(crate) fn take_agreed_last_header(&mut self) -> Option<Header> {
-        self.last_header.take_if(|ours| {
-            let agreeing = self
-                .tallies
-                .get(&ours.height)
-                .map_or(0, |it| it.peers_signing(self.me, |theirs| theirs == ours));
-            1 + agreeing >= self.quorum && !self.signed.is_contradicted()
-        })
+        let agreeing = self.peers_computing(self.last_header.as_ref()?);
+        self.last_header.take_if(|_| 1 + agreeing >= self.quorum && !self.signed.is_contradicted())
     }
 
     /// Whether this header is the newest of this replica's, and has neither its share nor a certificate.
     pub(crate) fn is_unsigned(&self, header: &Header) -> bool {
         self.uncertified.get(&self.executed) == Some(header)
-            && self.own_share.iter().chain(&self.unsynced).all(|share| share.header != *header)
+            && self.own_share.iter().map(|share| share.header).chain(self.unsent()).all(|it| it != *header)
     }
 
     /// For how long the poll for a share may be put off: for ever if it comes too early or too late to complete anything.
@@ -541,7 +586,9 @@ impl Certifier {
         let height = share.header.height;
         let signers = 1 + self.tallies.get(&height).map_or(0, |tally| tally.signed.len());
         let is_waiting = self.waits_until != Time::NEVER && signers < self.reached.len();
-        if self.begins_wait(height, signers) {
+        if self.withheld.headers().len() > 0 && self.awaits(&share.header) {
+            Duration::ZERO
+        } else if self.begins_wait(height, signers) {
             if is_endorsement_awaited() { Duration::ZERO } else { self.last_shares_wait }
         } else if signers < self.quorum || is_waiting || signers > self.quorum && height > self.executed {
             Duration::MAX
@@ -582,6 +629,10 @@ impl Certifier {
         let is_own_among_lowest = self.reached[usize::from(self.me.0)] <= self.reached_by_quorum;
         self.reached_by_peers =
             lowest_first.get(faults + usize::from(is_own_among_lowest)).copied().unwrap_or_default();
+        let ours = self.uncertified.get(&height).or_else(|| self.at(height).map(|it| &it.header));
+        if from != self.me && ours == Some(&signed.header) {
+            self.withheld.note_agreement(from, height.max(self.height()));
+        }
         let network = self.network;
         let Some(tally) = self.tally(height) else { return };
         tally.add(network, from, signed);
@@ -646,6 +697,7 @@ impl Certifier {
             ripe.into_iter().filter_map(|header| self.certify(now, header)).collect()
         };
         events.extend(self.diverged.take().or_else(|| self.heed_dissent(now)));
+        self.log_compared(out);
         events
     }
 
@@ -653,9 +705,9 @@ impl Certifier {
     fn resend_if_due(&mut self, now: Time, out: &mut Outbox) {
         if now >= self.resend_at() {
             self.own_share.into_iter().for_each(|share| out.broadcast(PeerMessage::HeaderShare(share)));
-            self.last_header
-                .into_iter()
-                .for_each(|header| out.broadcast(PeerMessage::ComputedHeader(header)));
+            if let Some(header) = self.last_header.or(self.withheld.headers().next_back()) {
+                out.broadcast(PeerMessage::ComputedHeader(header));
+            }
             self.ask(now, out);
             self.sent = (now, self.sent.1.saturating_add(1));
         }
@@ -679,7 +731,7 @@ impl Certifier {
 
     fn certify(&mut self, now: Time, ours: Header) -> Option<CertifierEvent> {
         // The peers' shares wait for their disks as this replica's do, so a later height counts only once its share has left.
-        let is_passed = self.executed.above(ours.height) > self.unsynced.len() as u64;
+        let is_passed = self.executed.above(ours.height) > self.unsent().count() as u64;
         let is_overdue = is_passed || self.sent.1 > 1;
         let tally = self.tallies.get_mut(&ours.height).filter(|_| !self.divergence.is_repairing)?;
         let combined = tally.shares.iter_mut().find_map(|(header, shares)| {
@@ -792,6 +844,7 @@ impl Certifier {
         (*tried, *is_repairing, *dissent) = ((*tried).max(Some(repair)), true, None);
         self.uncertified.clear();
         (self.own_share, self.last_header) = (None, None);
+        self.withheld.clear();
         CertifierEvent::Diverged(repair)
     }
 

@@ -13,14 +13,14 @@
 //!
 //! - Its state matches a certificate of that height or a later one, or it adopts such a snapshot.
 //! - Its state matches a later header that it has signed. So a restart does not bind it again.
-//! - More than f peers *deny* the header, which shows that it was never certified. A peer denies a header
+//! - More than 2f peers *deny* the header, which shows that it was never certified. A peer denies a header
 //!   that it has not signed, if the height is between the first and the last that its log has held, and is
 //!   not below its highest certificate. It sends that certificate too.
 //!
-//! So if every node replays wrongly, the subnet stops and no reply changes. A wiped node denies nothing from
-//! before the wipe, and one whose log is damaged denies only where it holds another header. But a liar can
-//! deny falsely, and so can a node whose disk was rewound. A wrong replay on n - f nodes gets through if
-//! those false deniers and the nodes that never signed the header are more than f.
+//! So if every node replays wrongly, the subnet stops and no reply changes, though f liars or rewound disks deny
+//! falsely. A wiped node denies nothing from before the wipe, and one whose log is damaged denies only where it
+//! holds another header. A bare quorum cannot free one of its nodes, so `headers.compared` keeps it from signing
+//! a wrong header.
 //!
 //! **`headers.disowned`.** An empty file `disown-headers-through-H` in the data folder makes a start ignore
 //! its logged headers up to height H, if one of them is at H. It is the operator's last resort.
@@ -61,6 +61,8 @@ pub(crate) struct SignedHeaders {
     ask_at: Time,
     /// The peers whose certificates have been looked at since the last question.
     answered: NodeSet,
+    /// Whether the operator has been told that only the fear of a lie keeps this replica bound.
+    has_told_of_denials: bool,
 }
 
 impl SignedHeaders {
@@ -77,6 +79,7 @@ impl SignedHeaders {
             computed: BTreeMap::new(),
             ask_at: Time(0),
             answered: NodeSet::EMPTY,
+            has_told_of_denials: false,
         };
         certificate.into_iter().for_each(|certificate| headers.certified(certificate));
         headers
@@ -112,9 +115,8 @@ impl SignedHeaders {
         let other = self.binding_at(ours.height).filter(|earlier| *earlier != ours);
         if let Some(earlier) = other {
             if !self.is_contradicted() {
-                let last_signed =
-                    self.remembered.as_ref().map(|it| it.end()).max(self.signed.keys().next_back());
-                let last_signed = last_signed.copied().unwrap_or_default();
+                self.has_told_of_denials = false;
+                let last_signed = self.last_signed();
                 tracing::error!(
                     height = %ours.height, ours = %ours.root, earlier = %earlier.root, %last_signed,
                     "executing a block again has given another result than before; signing nothing unless the earlier one turns out \
@@ -129,6 +131,11 @@ impl SignedHeaders {
         }
         self.computed.extend(self.is_contradicted().then_some((ours.height, ours)));
         other.is_some() && ours.height <= std::mem::take(&mut self.signed_before_start)
+    }
+
+    fn last_signed(&self) -> Height {
+        let remembered = self.remembered.as_ref().map(|it| it.end());
+        remembered.max(self.signed.keys().next_back()).copied().unwrap_or_default()
     }
 
     /// The present state has come through another header at this height than the subnet has certified. No denial undoes that.
@@ -168,8 +175,24 @@ impl SignedHeaders {
     pub(crate) fn ask_if_due(&mut self, now: Time, out: &mut Outbox) {
         if now >= self.deadline() {
             (self.ask_at, self.answered) = (now + ASK_INTERVAL, NodeSet::EMPTY);
-            let doubted = self.contradicted.keys().filter_map(|height| self.signed.get(height).copied());
+            // Headers that wait only for absent peers must not keep the others from being asked about.
+            let unanswered = self.contradicted.iter().filter(|(_, denying)| denying.len() <= self.faults);
+            let denied = self.contradicted.iter().filter(|(_, denying)| denying.len() > self.faults);
+            let doubted = unanswered.chain(denied).filter_map(|(height, _)| self.signed.get(height).copied());
             out.broadcast(PeerMessage::DoubtedHeaders(doubted.take(ASKED_MAX).collect()));
+            self.tell_of_denials();
+        }
+    }
+
+    /// Over f denials of every header prove nothing if a peer lies, but an operator may know that none does.
+    fn tell_of_denials(&mut self) {
+        let denials = self.contradicted.values().map(|denying| denying.len()).min().unwrap_or(0);
+        if denials > self.faults && !std::mem::replace(&mut self.has_told_of_denials, true) {
+            tracing::warn!(
+                denials, needed = 2 * self.faults + 1, last_signed = %self.last_signed(),
+                "unless a peer lies, the headers that this replica contradicts were never certified. If it stays bound, \
+                 start the nodes that are down, or see ReplayContradicted in docs/operate/alerts.md"
+            );
         }
     }
 
@@ -189,13 +212,13 @@ impl SignedHeaders {
         PeerMessage::DeniedHeaders(doubted, self.certificate)
     }
 
-    /// A header that more than f nodes have not signed has neither a certificate nor an endorsement.
+    /// A header that more than f nodes have not signed has neither a certificate nor an endorsement. But f may deny it falsely.
     pub(crate) fn receive_denials(&mut self, from: NodeIndex, denied: &[Header]) {
         for header in denied.iter().filter(|header| self.signed.get(&header.height) == Some(header)) {
             self.contradicted.entry(header.height).and_modify(|denying| _ = denying.insert(from));
         }
         let faults = self.faults;
-        self.release(|_, denying| denying.len() > faults);
+        self.release(|_, denying| denying.len() > 2 * faults);
     }
 
     /// This replica's header for the height of a certificate that a peer has answered with, if that is worth a check.

@@ -38,6 +38,7 @@ impl Replica {
             PeerMessage::HeaderShare(share) => {
                 return self.certifier.poll_delay(share, || self.stream_sender.is_awaited());
             }
+            PeerMessage::ComputedHeader(header) => !self.certifier.awaits(header),
             PeerMessage::Batch(batch) => batch.is_for_any_block() && !self.consensus.awaits_batch(),
             PeerMessage::Acknowledge(_) | PeerMessage::Coordinates(..) | PeerMessage::Pong(_) => true,
             PeerMessage::Attest(_) => self.store.handed_over() == self.consensus.finalized(),
@@ -108,7 +109,7 @@ impl Replica {
                 self.endorser.receive(from, share.header, share.signature);
                 self.certifier.receive_share(now, from, share);
             }
-            PeerMessage::ComputedHeader(header) => self.certifier.receive_computed_header(from, header),
+            PeerMessage::ComputedHeader(header) => self.certifier.receive_computed_header(from, header, out),
             PeerMessage::DoubtedHeaders(doubted) => out.tell(from, self.certifier.signed.answer(doubted)),
             PeerMessage::DeniedHeaders(denied, newest) => {
                 self.certifier.receive_denials(now, from, &denied, newest)

@@ -1,6 +1,7 @@
 //! Replicas that compute different roots, beyond the f that a subnet can serve through.
 
 use std::fs;
+use std::ops::Range;
 
 use tess_cluster::{Binary, Fault, Lie, Options};
 
@@ -48,7 +49,32 @@ async fn a_subnet_that_splits_five_to_eight_stops_says_why_and_starts_again_with
     net.suffer(ALL, Fault::PowerOff);
     net.suffer(ALL, Fault::Heal);
     net.start(ALL);
+    disown_if_bound(&net, 0..5).await;
     net.expect_unharmed(5).await;
+}
+
+/// Bug 700. Follows "A node that stays bound" in repairs.md. A node that had signed no wrong header serves once the others sign again.
+async fn disown_if_bound(net: &Net, wrong: Range<u8>) {
+    let last_signed = |index| {
+        let log = fs::read_to_string(net.cluster.folder().log(node(index))).unwrap();
+        let line = log.lines().rfind(|line| line.contains("unless a peer lies"))?;
+        line.split("last_signed=").nth(1)?.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    eventually("the subnet to serve", async || {
+        for index in wrong.clone().filter(|index| metric(net, *index, "tess_replay_contradicted") == Some(1))
+        {
+            let Some(height) = last_signed(index) else { continue };
+            let file =
+                net.cluster.folder().data(node(index)).join(format!("disown-headers-through-{height}"));
+            if !file.exists() {
+                net.kill(index..index + 1);
+                fs::write(file, "").unwrap();
+                net.start(index..index + 1);
+            }
+        }
+        (metric(net, wrong.end, "tess_serving") == Some(1)).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -44,10 +44,16 @@ fn an_empty_round_keeps_to_its_counts() {
 
 #[test]
 fn a_hold_keeps_to_its_counts() {
-    let (counts, trips) =
-        calls(network(1), 1, MEASURED, |sections, _, seat| (sections, write_seat(seat).to_vec()));
+    let (counts, _) = calls(network(1), 1, MEASURED, hold);
+    assert_within("a hold", rows(1, counts));
+}
+
+/// The slowest hundredth of a shorter run would be the calls of one round.
+#[test]
+fn a_hold_keeps_to_its_trips() {
+    let (_, trips) = calls(network(1), 1, 4 * MEASURED, hold);
     let median = ("median", trips[trips.len() / 2]);
-    assert_within("a hold", rows(1, counts).chain(trip_rows(&trips, median, HOLD_TRIPS)));
+    assert_within("a hold", trip_rows(&trips, median, HOLD_TRIPS).into_iter());
 }
 
 #[test]
@@ -69,6 +75,10 @@ fn a_buy_across_subnets_keeps_to_its_trips() {
 
     let mean = ("mean", trips.iter().sum::<f64>() / trips.len() as f64);
     assert_within("a buy", trip_rows(&trips, mean, BUY_TRIPS).into_iter());
+}
+
+fn hold(section: CellId, _: CellId, seat: u32) -> (CellId, Vec<Op>) {
+    (section, write_seat(seat).to_vec())
 }
 
 fn buy(wallet: CellId, section: CellId, seat: u32) -> (CellId, Vec<Op>) {

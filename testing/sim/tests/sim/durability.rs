@@ -1,6 +1,7 @@
 //! No saved call is lost, even with more faults than a subnet can serve through. See `journal/disagreement.md`.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -37,6 +38,23 @@ fn count_after_a_power_cut(sim: &mut Sim, cell: CellId, nodes: usize) -> u64 {
     add(sim, cell, 0)
 }
 
+/// Bug 700. Over f nodes have signed one wrong header, which f liars could have made a certificate. So only the operator can free them.
+fn disown_once_bound(sim: &mut Sim, wrong: Range<usize>) {
+    let is_bound = |sim: &Sim, node| metric(sim, node, "tess_replay_contradicted") == 1;
+    sim.run_for(10 * SECOND);
+    assert!((0..13).all(|node| !is_bound(sim, node) || wrong.contains(&node)), "{}", sim.describe());
+    let bound = Vec::from_iter(wrong.filter(|node| is_bound(sim, *node)));
+    sim.disown_headers(bound);
+}
+
+fn count_once_the_five_are_put_right(sim: &mut Sim, cell: CellId) -> u64 {
+    sim.power_off(0..13);
+    sim.heal(0..13);
+    sim.start(0..13);
+    disown_once_bound(sim, 0..5);
+    add(sim, cell, 0)
+}
+
 /// Five nodes execute by other rules than the other eight, as in a rolling upgrade that nothing refused.
 fn split_five_to_eight() -> (Sim, CellId) {
     let (mut sim, cell) = with_saved_calls(13);
@@ -57,7 +75,7 @@ fn a_subnet_that_splits_five_to_eight_stops_and_keeps_every_saved_call() {
     sim.run_for(300 * SECOND);
 
     assert!((0..13).all(|node| !files[node].is_empty() && state_files(&sim, node) == files[node]));
-    assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED);
+    assert_eq!(count_once_the_five_are_put_right(&mut sim, cell), SAVED);
 }
 
 /// Bug 3440. Node 0 has fetched the state afresh, and got the subnet's last certified block wrong. No later snapshot will ever come.
@@ -76,7 +94,7 @@ fn a_split_is_reported_though_one_of_the_five_has_just_failed_its_last_repair() 
     for node in 0..13 {
         assert_eq!(metric(&sim, node, "tess_root_disputed"), 1, "node {node}\n{}", sim.describe());
     }
-    assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED + 1);
+    assert_eq!(count_once_the_five_are_put_right(&mut sim, cell), SAVED + 1);
 }
 
 #[test]
@@ -85,6 +103,7 @@ fn it_goes_on_once_a_quorum_agrees_without_the_others_being_restarted() {
 
     sim.kill([0]);
     sim.start([0]);
+    disown_once_bound(&mut sim, 0..1);
 
     assert_eq!(add(&mut sim, cell, 1), SAVED + 1);
     assert!((5..13).all(|node| metric(&sim, node, "tess_root_disputed") == 0));
@@ -104,7 +123,8 @@ fn a_subnet_that_splits_seven_to_six_certifies_a_later_height_once_the_operator_
         let disputed = sim.status(12).unwrap().executed;
 
         sim.kill(wrong.clone());
-        sim.start(wrong);
+        sim.start(wrong.clone());
+        disown_once_bound(&mut sim, wrong);
 
         assert!(sim.wait(&waiting).certificate.header.height > disputed);
         assert_eq!(count_after_a_power_cut(&mut sim, cell, 13), SAVED + 1);
@@ -117,8 +137,13 @@ fn five_nodes_that_miscompute_one_block_alike_all_repair_themselves() {
 
     sim.miscompute(0..5);
 
-    assert_eq!(add(&mut sim, cell, 1), SAVED + 1);
+    let client = sim.new_client();
+    let waiting = sim.begin_call(&client, cell, "add", &1u64);
+    sim.run_for(3 * SECOND);
     assert!((0..5).all(|node| metric(&sim, node, "tess_states_distrusted_total") == 1));
+    disown_once_bound(&mut sim, 0..5);
+    sim.wait(&waiting);
+    assert_eq!(add(&mut sim, cell, 0), SAVED + 1);
 }
 
 #[test]

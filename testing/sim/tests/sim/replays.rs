@@ -106,9 +106,7 @@ fn a_node_with_a_damaged_log_does_not_deny_what_it_may_have_signed() {
     assert_stands_still(&mut sim, 2, saved);
 }
 
-/// This shows a limit that `SECURITY.md` states. Nodes 0 and 1 cannot tell this from a run in which they must go on: see `journal/checking-a-replay.md`.
 #[test]
-#[should_panic(expected = "another past is certified")]
 fn a_liar_frees_no_node_that_replays_wrongly() {
     let (mut sim, saved, headers) = save_without_node_3();
     sim.meddle(move |sending| {
@@ -120,6 +118,87 @@ fn a_liar_frees_no_node_that_replays_wrongly() {
     sim.follow_other_rules_from(saved, 0..4);
 
     assert_stands_still(&mut sim, 2, saved);
+}
+
+/// The f nodes that were down deny every header in good faith, and f that signed them all deny them too.
+#[test]
+fn f_liars_free_no_node_though_f_more_never_signed() {
+    for (nodes, faults) in [(4, 1), (7, 2), (13, 4)] {
+        let (mut sim, cell) = subnet(nodes);
+        let (bound, liars) = (faults + 1, faults + 1..nodes - faults);
+        sim.kill(liars.end..nodes);
+        let saved = save_and_cut_power(&mut sim, cell, nodes);
+        let headers = Vec::from_iter(sim.executed_headers(0).filter(|header| header.height >= saved));
+        sim.disown_headers(liars.clone());
+        sim.meddle(move |sending| match &mut sending.message {
+            PeerMessage::DeniedHeaders(denied, certificate) if liars.contains(&sending.from) => {
+                (*denied, *certificate) = (headers.clone(), None)
+            }
+            _ => {}
+        });
+
+        sim.follow_other_rules_from(saved, 0..nodes);
+
+        assert_stands_still(&mut sim, bound, saved);
+    }
+}
+
+/// Node 0 is to go wrong once, at the height that is returned. Runs until so many heights are `left` before that.
+fn before_a_flipped_bit(nodes: usize, left: u64) -> (Sim, CellId, Height) {
+    let (mut sim, cell) = subnet(nodes);
+    let wrong = sim.status(0).unwrap().notarized.plus(10);
+    sim.miscompute_at(wrong, 1, 0);
+    assert!(sim.run_until(30 * SECOND, |sim| sim.status(0).unwrap().executed.plus(left) >= wrong));
+    sim.run_for(SECOND / 4);
+    (sim, cell, wrong)
+}
+
+fn add_past(sim: &mut Sim, cell: CellId, height: Height) {
+    for count in 1.. {
+        assert_eq!(add(sim, cell, 1), count);
+        if sim.status(1).unwrap().executed > height {
+            return;
+        }
+    }
+}
+
+/// Rule `headers.compared`.
+#[test]
+fn one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down() {
+    for (nodes, down, left) in [(4, 0, 1), (4, 1, 1), (4, 1, 6), (7, 2, 1), (13, 3, 1), (13, 4, 1)] {
+        let (mut sim, cell, wrong) = before_a_flipped_bit(nodes, left);
+
+        sim.kill(nodes - down..nodes);
+
+        add_past(&mut sim, cell, wrong);
+        comes_back(&mut sim, 0, 10 * SECOND);
+        assert_eq!(sim.metric(0, "tess_states_distrusted_total"), 1, "{down} of {nodes} down");
+    }
+}
+
+/// Node 0 cannot tell this from the story of `a_liar_frees_no_node_that_replays_wrongly`: see `journal/checking-a-replay.md`.
+#[test]
+fn a_bit_that_flips_just_as_f_nodes_stop_waits_for_one_of_them_or_the_operator() {
+    for does_one_return in [true, false] {
+        let (mut sim, cell, wrong) = before_a_flipped_bit(4, 1);
+        // It votes for the block, and stops before it has executed that.
+        sim.slow([3], WorkerKind::State, 60 * SECOND);
+        assert!(sim.run_until(5 * SECOND, |sim| sim.status(3).unwrap().finalized >= wrong));
+        sim.kill([3]);
+        sim.heal([3]);
+        sim.run_for(10 * SECOND);
+        assert_stands_still(&mut sim, 3, wrong.minus(1));
+        assert_eq!(sim.metric(0, "tess_replay_contradicted"), 1);
+
+        if does_one_return {
+            sim.start([3])
+        } else {
+            sim.disown_headers([0])
+        }
+
+        comes_back(&mut sim, 0, 10 * SECOND);
+        assert_eq!(add(&mut sim, cell, 1), 1);
+    }
 }
 
 #[test]
