@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::hash::{DefaultHasher, Hash as _, Hasher};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
@@ -17,6 +17,9 @@ use super::compile::engine;
 const SUFFIX: &str = ".cwasm";
 /// A resident module whose file has been deleted is compiled again at the next start.
 const BYTES_MAX: u64 = 2 << 30;
+/// Rule `disk.space`. The folder takes at most this part of what is free beside it, which is an eighth of the room. The node's data
+/// may be on the same disk, and nothing else frees machine code.
+const FREE_DIVISOR: u64 = 7;
 /// The folder is pruned each time that this part of its limit has been written.
 const PRUNING_DIVISOR: u64 = 32;
 
@@ -28,6 +31,7 @@ pub struct CodeCache {
     folder: PathBuf,
     bytes_max: u64,
     unpruned_bytes: AtomicU64,
+    free_bytes: fn(&Path) -> Option<u64>,
 }
 
 impl CodeCache {
@@ -36,10 +40,10 @@ impl CodeCache {
         Self::with_limit(folder, BYTES_MAX)
     }
 
-    /// Past `bytes_max`, the oldest files are deleted.
+    /// Past `bytes_max`, or its share of a small disk, the oldest files are deleted.
     pub fn with_limit(folder: PathBuf, bytes_max: u64) -> Self {
         // An earlier process may have left the folder over its limit, so the first write prunes it.
-        Self { folder, bytes_max, unpruned_bytes: AtomicU64::new(bytes_max) }
+        Self { folder, bytes_max, unpruned_bytes: AtomicU64::new(bytes_max), free_bytes }
     }
 
     /// The name of what `compiler` makes of a rewritten module, which has the prices in it.
@@ -66,17 +70,20 @@ impl CodeCache {
         code
     }
 
-    /// Saves the code, and returns it as read back from its file.
+    /// Saves the code if there is room, and returns it as read back from its file.
     pub(super) fn put(&self, name: Hash, code: &[u8]) -> Option<Module> {
-        // If another process was first, its file is used.
-        _ = self.save(name, code);
-        let saved = self.get(name);
-        let written = code.len() as u64;
-        if self.unpruned_bytes.fetch_add(written, Ordering::Relaxed) >= self.bytes_max / PRUNING_DIVISOR {
+        fs::create_dir_all(&self.folder).ok()?;
+        let share = (self.free_bytes)(&self.folder).map_or(u64::MAX, |free| free / FREE_DIVISOR);
+        let (bytes, bytes_max) = (code.len() as u64, self.bytes_max.min(share));
+        if self.unpruned_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes >= bytes_max / PRUNING_DIVISOR {
             self.unpruned_bytes.store(0, Ordering::Relaxed);
-            _ = self.prune();
+            _ = self.prune(bytes_max.saturating_sub(bytes));
         }
-        saved
+        if bytes <= bytes_max {
+            // If another process was first, its file is used.
+            _ = self.save(name, code);
+        }
+        self.get(name)
     }
 
     fn path(&self, name: Hash) -> PathBuf {
@@ -84,7 +91,6 @@ impl CodeCache {
     }
 
     fn save(&self, name: Hash, code: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.folder)?;
         let mut file = tempfile::Builder::new().suffix(SUFFIX).tempfile_in(&self.folder)?;
         file.write_all(code)?;
         file.write_all(&Hash::of(code).0)?;
@@ -92,7 +98,7 @@ impl CodeCache {
         Ok(())
     }
 
-    fn prune(&self) -> io::Result<()> {
+    fn prune(&self, bytes_max: u64) -> io::Result<()> {
         let entries = fs::read_dir(&self.folder)?.flatten();
         let ours = entries.filter(|entry| entry.file_name().to_string_lossy().ends_with(SUFFIX));
         let mut files: Vec<_> =
@@ -101,10 +107,55 @@ impl CodeCache {
         let mut bytes = 0;
         for (file, path) in files {
             bytes += file.len();
-            if bytes > self.bytes_max {
+            if bytes > bytes_max {
                 _ = fs::remove_file(path);
             }
         }
         Ok(())
+    }
+}
+
+/// A file system without a fixed size reports no blocks.
+fn free_bytes(folder: &Path) -> Option<u64> {
+    let system = rustix::fs::statvfs(folder).ok()?;
+    (system.f_blocks > 0).then(|| system.f_bavail.saturating_mul(system.f_frsize))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DISK_BYTES: u64 = 1_000_000;
+
+    fn used_bytes(folder: &Path) -> u64 {
+        fs::read_dir(folder).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    }
+
+    #[test]
+    fn old_machine_code_takes_only_an_eighth_of_a_small_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let free_bytes = |folder: &Path| Some(DISK_BYTES.saturating_sub(used_bytes(folder)));
+        let cache = CodeCache { free_bytes, ..CodeCache::new(folder.path().into()) };
+        let code = engine().precompile_module(&wat::parse_str("(module)").unwrap()).unwrap();
+
+        for release in 0..2 * DISK_BYTES / code.len() as u64 {
+            assert!(cache.put(Hash::of(&release.to_le_bytes()), &code).is_some());
+            assert!(used_bytes(folder.path()) < DISK_BYTES / 7);
+        }
+
+        assert!(used_bytes(folder.path()) > DISK_BYTES / 10);
+    }
+
+    #[test]
+    fn a_disk_that_has_run_short_gets_its_room_back_and_no_new_code() {
+        let folder = tempfile::tempdir().unwrap();
+        let code = engine().precompile_module(&wat::parse_str("(module)").unwrap()).unwrap();
+        let cache = CodeCache::new(folder.path().into());
+        assert!(cache.put(Hash::of(b"old"), &code).is_some());
+
+        let cache = CodeCache { free_bytes: |_| Some(100), ..cache };
+
+        assert!(cache.put(Hash::of(b"new"), &code).is_none());
+        assert_eq!(used_bytes(folder.path()), 0);
     }
 }
