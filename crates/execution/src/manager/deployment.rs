@@ -5,8 +5,8 @@
 //! validates one that came in parts. Its call waits in one line for the subnet. Replicas work on the first in
 //! line on another thread, and the first block that is 2 s later deploys or refuses it.
 //!
-//! A large module is resident until it is deleted. Such modules may have half of the resident prices, and one
-//! tenant's a fifth. A tenant has at most 4 uploads, which take none of its storage, and a newer one replaces
+//! A large module is resident until it is deleted. Such modules' prices may add up to 10 billion, and one
+//! tenant's to 4. A tenant has at most 4 uploads, which take none of its storage, and a newer one replaces
 //! the oldest that is incomplete.
 //!
 //! **`orders.uploads`.** An owner who is not the delegate uploads what an order will name, before anyone has

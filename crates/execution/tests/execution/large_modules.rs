@@ -123,6 +123,70 @@ fn a_short_module_that_is_costly_waits_too_and_a_tenant_has_a_share_of_those() {
     assert!(matches!(deploy(&mut net, SHOP, 99), Verdict::Replied(_)));
 }
 
+/// The most machine code that was found for a price: a byte for each 8 units.
+fn machine_code_bytes_max(net: &mut Net) -> u64 {
+    let rows = net.entries(0, layout::resident_modules());
+    let price = |row: &[u8]| decode::<(Hash, TenantId, u64, u64)>(row).unwrap().2;
+    rows.iter().map(|(_, row)| price(row)).sum::<u64>() / 8
+}
+
+/// A module that is not large becomes resident with its first cell.
+fn deploy_costly(net: &mut Net, tenant: TenantId, tags: std::ops::Range<u32>, functions: usize) {
+    for tag in tags {
+        let call = net.call(OWNER, manager(0, tenant), DEPLOY, &costly_module(tag, functions));
+        net.block(0);
+        if functions > 1 {
+            net.wait(4);
+        } else {
+            assert!(matches!(create(net, tag, &costly_module(tag, 1)), Verdict::Replied(_)));
+        }
+        assert!(matches!(net.verdict(call), Verdict::Replied(_)));
+    }
+}
+
+/// Bug 4601.
+#[test]
+fn the_machine_code_of_resident_modules_fits_in_the_gib_that_a_node_has_beside_its_budget() {
+    let mut net = Net::of(1);
+
+    deploy_costly(&mut net, SHOP, 1..250, 1);
+    assert!((780_000_000..=800_000_000).contains(&machine_code_bytes_max(&mut net)));
+
+    deploy_costly(&mut net, SHOP, 250..255, 10);
+    assert!((780_000_000..=800_000_000).contains(&machine_code_bytes_max(&mut net)));
+    assert!(
+        call(&mut net, ALICE, 1) > validate(&costly_module(1, 1)).unwrap(),
+        "it runs, and is paid for again"
+    );
+}
+
+/// Returns the most machine code that there can be once large modules have nearly all of their room.
+fn fill_room_for_large_modules(net: &mut Net) -> u64 {
+    for tenant in 11..14 {
+        net.admit(TenantId(tenant), Quotas::default());
+        let first = u32::from(tenant) * 1_000;
+        deploy_costly(net, TenantId(tenant), first..first + 9, 10);
+    }
+    machine_code_bytes_max(net)
+}
+
+#[test]
+fn large_modules_leave_the_others_half_of_their_room() {
+    let mut net = Net::of(1);
+    let large = fill_room_for_large_modules(&mut net);
+
+    deploy_costly(&mut net, SHOP, 1..100, 1);
+
+    assert!((380_000_000..=400_000_000).contains(&(machine_code_bytes_max(&mut net) - large)));
+}
+
+/// What is left of bug 4601.
+#[test]
+#[should_panic(expected = "bug 4601")]
+fn the_machine_code_of_large_modules_fits_in_that_gib_too() {
+    assert!(fill_room_for_large_modules(&mut Net::of(1)) < 1 << 30, "bug 4601");
+}
+
 #[test]
 #[should_panic(expected = "bug 4480")]
 fn three_tenants_leave_room_for_anothers_large_module() {
