@@ -1732,3 +1732,8 @@ The reader wrote none of them, and compared 98e1ef2c with ca33fa14.
 | `two_chains.rs` | As strict. `replay_alone` moved out of a closure, word for word. The two tests of bug 4463 are new |
 | `ordeal.rs` | As strict. `Sim::backup` has the body of `checkpoint_of`, and `Sim::restore` restarts each victim on a fork of it, as the old line did. No draw was added, so each seed has its story |
 | `flood.rs` | Version 18 changed neither file of that name. Version 19 changed the drills' (af0653df): it notes when each call was sent, to report the longest wait. It sends the same calls, and judges nothing less |
+
+## Beside bug 4580
+
+A simulated disk now counts a removed file for as long as it is open, as a real one does. `a_write_past_the_capacity_fails_until_a_file_is_removed` therefore also closes the file, and checks that the write fails until then.
+`heights_kept` takes the disk's size, which is the same for its two older tests. Nobody but their author has checked these changes.

@@ -868,3 +868,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4624 | [a lost release freed a paid call's key](bug-4624-a-lost-release-freed-a-paid-key.md) |
 | 4700 | [three fast clocks of seven moved block time by an hour](bug-4700-unread-clocks-had-no-vote.md) |
 | 4701 | [liars who held their shares back could pass for the slowest needed nodes](bug-4701-a-burst-of-certificates.md) |
+| 4580 | [a node that caught up under large calls filled its disk](bug-4580-a-download-filled-the-disk.md) (partly open) |
+| 4600 | [the machine code of deleted modules filled a disk](bug-4600-old-machine-code-filled-the-disk.md) |
+| 4601 | [resident modules took 2.3 GiB beside the memory budget](bug-4601-resident-modules-passed-the-memory.md) (partly open) |
+| 4740 | [the calls of blocks that lost filled the log](bug-4740-blocks-that-lost-filled-the-log.md) |

@@ -21,3 +21,16 @@ One height costs at most one state, so it lasts on a disk of six. The test is `o
 No rule keeps all 16. Heights that are a whole rewrite apart share nothing, so they need 16 states, and the disk has five to spare. A node can end some, stop the writers for two minutes at a stranger's wish, or ask for 18 times the state.
 It could also refuse to retain what it might not be able to keep. But it cannot know what will be written, so it would serve about two long reads at a time, even of a state that hardly changes.
 `four_long_reads_last_on_a_disk_of_six_times_the_state` is expected to fail.
+
+## Does the test fail without the fix?
+
+Nobody had seen that, so we took out each part in turn.
+
+| Taken out | On a disk of six states | Of three and a half |
+|---|---|---|
+| Heights end for their cost | passes | a node stops with a full disk |
+| The last height is spared | passes | no height lasts |
+| Pins go first | passes | no height lasts |
+| The last two together | no height lasts | not run |
+
+So the first test did fail without the whole second fix, but guarded no part of it. `one_of_four_long_reads_lasts_on_a_disk_that_has_room_for_no_more` has the smaller disk.

@@ -109,6 +109,6 @@ We did not give up earlier partial tries as soon as the disk is short. They are 
 
 ## What is left
 
-The repair of a damaged state keeps all its partial tries, since one may have the last copy of a node. So it can still fill a small disk.
+The repair of a damaged state kept all its partial tries, since one may have the last copy of a node. Since [4580](bug-4580-a-download-filled-the-disk.md) it does so only while at most f peers offer its target.
 
 A disk that cannot hold the live state and one block's writes still stops its node, and so does one that cannot hold a snapshot beside the state that it replaces.

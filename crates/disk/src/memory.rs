@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use crate::{Disk, File};
 
@@ -15,6 +15,8 @@ pub struct MemoryDisk(Arc<Mutex<Folder>>);
 #[derive(Default)]
 struct Folder {
     files: BTreeMap<String, Arc<Mutex<Contents>>>,
+    /// They take room for as long as they are open.
+    removed: Vec<Weak<Mutex<Contents>>>,
     power_cuts: u64,
     reads: u64,
     syncs: u64,
@@ -130,7 +132,7 @@ impl MemoryDisk {
         lock(&self.0).bytes_used()
     }
 
-    /// From now on a write fails, and changes nothing, if it would take the files that have names past this size.
+    /// From now on a write fails, and changes nothing, if it would take the files, with or without names, past this size.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         lock(&self.0).capacity_bytes = bytes;
     }
@@ -142,7 +144,8 @@ impl Folder {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.bytes_used()))
+        let nameless = self.removed.iter().filter_map(Weak::upgrade).map(|it| lock(&it).current.len() as u64);
+        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.bytes_used() + nameless.sum::<u64>()))
     }
 
     fn spend_operation(&mut self) -> io::Result<()> {
@@ -170,7 +173,10 @@ impl Disk for MemoryDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut folder = lock(&self.0);
         folder.spend_operation()?;
-        folder.files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        let contents = folder.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        folder.removed.retain(|it| it.strong_count() > 0);
+        folder.removed.push(Arc::downgrade(&contents));
+        Ok(())
     }
 
     fn free_bytes(&self) -> io::Result<Option<u64>> {

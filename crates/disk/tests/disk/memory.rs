@@ -71,7 +71,7 @@ fn a_full_disk_can_be_read_and_repaired() {
 }
 
 #[test]
-fn a_write_past_the_capacity_fails_until_a_file_is_removed() {
+fn a_write_past_the_capacity_fails_until_a_file_is_removed_and_closed() {
     let disk = MemoryDisk::new();
     let [a, b] = ["a", "b"].map(|name| disk.open(name).unwrap());
     disk.set_capacity(Some(10));
@@ -81,5 +81,7 @@ fn a_write_past_the_capacity_fails_until_a_file_is_removed() {
     a.write_at(2, &[3; 5]).unwrap();
     assert_eq!((disk.free_bytes().unwrap(), b.size().unwrap()), (Some(3), 0));
     disk.remove("a").unwrap();
+    assert!(b.write_at(0, &[2; 5]).is_err());
+    drop(a);
     b.write_at(0, &[2; 5]).unwrap();
 }

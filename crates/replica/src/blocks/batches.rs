@@ -58,6 +58,8 @@ pub(crate) struct Batches {
     attestations: Vec<BatchId>,
     /// The bytes of batches that the log holds for each height that is not finalized.
     unfinalized: BTreeMap<Height, usize>,
+    /// Of all that was logged for blocks that lost.
+    lost_bytes: u64,
 }
 
 impl Batches {
@@ -73,6 +75,7 @@ impl Batches {
             left_over: None,
             attestations: Vec::new(),
             unfinalized: BTreeMap::new(),
+            lost_bytes: 0,
         }
     }
 
@@ -205,6 +208,20 @@ impl Batches {
     pub(crate) fn restore(&mut self, now: Time, height: Height, batch: Arc<Batch>) {
         *self.unfinalized.entry(height).or_default() += batch.size();
         self.pool.restore(now, height, batch);
+    }
+
+    /// Rule `disk.space`. The batches of the block's rivals take room in the log, though they are never executed. Returns their bytes.
+    pub(crate) fn finalized(&mut self, now: Time, block: &Block) -> usize {
+        let own = block.payload.batches.iter().filter_map(|id| self.pool.get(*id));
+        let own_bytes = own.map(|batch| batch.size()).sum();
+        let lost_bytes = self.unfinalized.get(&block.height).map_or(0, |it| it.saturating_sub(own_bytes));
+        self.lost_bytes += lost_bytes as u64;
+        self.pool.finalized(now, block);
+        lost_bytes
+    }
+
+    pub(crate) fn lost_bytes(&self) -> u64 {
+        self.lost_bytes
     }
 
     pub(crate) fn finalized_through(&mut self, height: Height) {

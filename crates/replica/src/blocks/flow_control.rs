@@ -10,6 +10,7 @@
 //! | the same, during a download | a quarter of the memory budget, or 256 MiB | every vote for a payload | `snapshot.consensus-ahead` |
 //! | executed, not certified | four heights, or half a second more on the slowest node that is needed | payloads | `making.room`, `flow.speed` |
 //! | the same | a quarter of the memory budget, or 256 MiB | every vote for a payload, and execution | `flow.certificates` |
+//! | logged by a node that is behind | half of what is free on the disk | the same | `flow.disk` |
 //! | certified, not checkpointed | the gas of a replay, and the memory budget | execution, and admission | `flow.checkpoint`, `flow.rate` |
 //!
 //! **`flow.checkpoint`.** What is not yet in a checkpoint cannot be evicted. So while a checkpoint is under
@@ -51,6 +52,7 @@ mod long_rounds;
 mod slow_checkpoints;
 mod speeds;
 mod uncertified_blocks;
+mod unprunable_log;
 
 use std::time::Duration;
 
@@ -67,6 +69,8 @@ use self::slow_checkpoints::SlowCheckpoints;
 pub use self::speeds::Speed;
 use self::speeds::{Execution, Speeds};
 use self::uncertified_blocks::UncertifiedBlocks;
+use self::unprunable_log::UnprunableLog;
+pub(crate) use self::unprunable_log::catch_up_bytes_max;
 use crate::TestLimits;
 use crate::blocks::block_store::BlockStore;
 use crate::job::WriteStall;
@@ -118,6 +122,7 @@ const WAITED_MAX: Duration = Duration::from_millis(1500);
 pub(crate) struct FlowControl {
     unwritten_bytes_max: usize,
     voted_bytes_max: usize,
+    unprunable: UnprunableLog,
     uncertified: UncertifiedBlocks,
     /// Rule `flow.certificates`. When a payload was last finalized, by the monotonic clock, since blocks' dates can be far ahead.
     payload_finalized_at: Time,
@@ -198,6 +203,7 @@ impl FlowControl {
         me: NodeIndex,
         subnet: &Subnet,
         memory_budget: usize,
+        logged_at_start: Height,
         test_limits: TestLimits,
     ) -> Self {
         let kept_bytes_max = (memory_budget / 4).max(KEPT_BYTES_MIN);
@@ -206,6 +212,7 @@ impl FlowControl {
                 .unwritten_bytes
                 .unwrap_or((memory_budget / 4).max(UNWRITTEN_BYTES_MIN)),
             voted_bytes_max: test_limits.kept_batch_bytes.unwrap_or(kept_bytes_max),
+            unprunable: UnprunableLog::new(logged_at_start),
             uncertified: UncertifiedBlocks::new(test_limits.uncertified_bytes.unwrap_or(kept_bytes_max)),
             payload_finalized_at: now,
             awaits_certificate: false,
@@ -233,7 +240,9 @@ impl FlowControl {
         }
     }
 
-    pub(crate) fn handed_over(&mut self, finalized: &FinalizedBlock) {
+    /// `newest` is the last height that is final.
+    pub(crate) fn handed_over(&mut self, finalized: &FinalizedBlock, newest: Height) {
+        self.unprunable.add(finalized, newest);
         self.uncertified.add(finalized);
     }
 
@@ -267,6 +276,7 @@ impl FlowControl {
     /// The state worker holds a certified state of this height.
     pub(crate) fn certified(&mut self, held: Height) {
         self.uncertified.forget_through(held);
+        self.unprunable.forget_through(held);
     }
 
     /// Rule `flow.checkpoint`. What the checkpoint that is under way needs of execution.
@@ -304,14 +314,22 @@ impl FlowControl {
         self.waited = Duration::ZERO;
     }
 
+    pub(crate) fn set_free_disk(&mut self, free_bytes: Option<u64>) {
+        self.unprunable.free_bytes = free_bytes;
+    }
+
+    pub(crate) fn can_disk_fill(&self) -> bool {
+        self.unprunable.free_bytes.is_some()
+    }
+
     /// Rule `flow.log`. Whether so much waits for the log that the replica must take on no more.
     pub(crate) fn is_log_full(&self, unwritten_bytes: usize) -> bool {
         unwritten_bytes > self.unwritten_bytes_max
     }
 
-    /// Rule `flow.certificates`. Whether the replica should take on no more, since only a certificate lets it free what it has.
+    /// Rules `flow.certificates` and `flow.disk`. Whether the replica should take on no more, since only a certificate lets it free what it has.
     pub(crate) fn is_far_past_certificate(&self, has_certificate_in_reach: bool) -> bool {
-        self.uncertified.is_over_limit() && !has_certificate_in_reach
+        (self.uncertified.is_over_limit() && !has_certificate_in_reach) || self.unprunable.is_over_limit()
     }
 
     pub(crate) fn room(
@@ -332,7 +350,10 @@ impl FlowControl {
             },
             // Rule `snapshot.consensus-ahead`. A vote's batches cannot be let go, so a node that is far behind must stop taking more.
             is_full: self.is_far_past_certificate(has_certificate_in_reach)
-                || backlog.voted_bytes.is_some_and(|bytes| bytes > self.voted_bytes_max),
+                || backlog.voted_bytes.is_some_and(|bytes| {
+                    bytes > self.voted_bytes_max
+                        || bytes as u64 > catch_up_bytes_max(self.unprunable.free_bytes)
+                }),
             gas: self.long_rounds.limits(self.block_gas, self.hold),
         }
     }
@@ -477,7 +498,14 @@ mod tests {
         let store = BlockStore::from_log(std::iter::empty(), [], 4, 0);
         let millions_for_100_blocks_of = |took_ms| {
             let mut now = Time(0);
-            let mut flow = FlowControl::new(now, NodeIndex(0), &network.subnets[0], 0, TestLimits::default());
+            let mut flow = FlowControl::new(
+                now,
+                NodeIndex(0),
+                &network.subnets[0],
+                0,
+                Height::GENESIS,
+                TestLimits::default(),
+            );
             for _ in 0..100 {
                 let began = now;
                 now = now + Duration::from_millis(took_ms);

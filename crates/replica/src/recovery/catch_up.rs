@@ -346,7 +346,8 @@ impl CatchUp {
         };
         let certificate = target.certificate;
         for (from, piece) in std::mem::take(&mut target.held) {
-            out.state(StateTask::ReceivePiece { from, piece, window: self.window(now, &certificate) });
+            let (window, has_honest_source) = (self.window(now, &certificate), self.has_honest_source());
+            out.state(StateTask::ReceivePiece { from, has_honest_source, piece, window });
         }
     }
 

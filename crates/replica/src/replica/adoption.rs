@@ -126,6 +126,7 @@ impl Replica {
         self.certifier.restart_from(*certificate);
         self.stranded.restart_from(certificate.map(|it| it.header));
         self.flow.restart(now);
+        self.flow.certified(height);
         // Blocks that fill a gap come from peers, and are not logged.
         let log_from = self.store.unbroken_from().max(height);
         probe!(

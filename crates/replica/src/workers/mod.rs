@@ -19,5 +19,6 @@ pub(crate) use log::LogWorker;
 pub(crate) use reader::ReadWorker;
 pub(crate) use replay::replay_gas;
 pub(crate) use shared_state::{RecordsRead, SharedState, lock};
+pub(crate) use spool::Spool;
 pub(crate) use state::StateWorker;
 pub(crate) use verifier::VerifierWorker;

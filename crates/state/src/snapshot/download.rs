@@ -38,6 +38,7 @@ pub struct Download {
     open: BTreeMap<u64, Vec<Want>>,
     next_number: u64,
     restarts: u32,
+    is_widely_held: bool,
     /// The state keeps its partial tries for as long as this lives.
     claim: Arc<()>,
 }
@@ -64,6 +65,7 @@ impl Download {
             open: BTreeMap::new(),
             next_number: 0,
             restarts: 0,
+            is_widely_held: false,
             claim: Arc::new(()),
         }
     }
@@ -77,6 +79,11 @@ impl Download {
         }
         self.wants.take_if(|_| root != self.root);
         (self.version, self.root) = (version, root);
+    }
+
+    /// Whether many peers hold this root, as they do while the subnet runs. If all are damaged, each has a root of its own.
+    pub fn set_widely_held(&mut self, is_widely_held: bool) {
+        self.is_widely_held = is_widely_held;
     }
 
     pub fn version(&self) -> VersionNumber {
@@ -146,8 +153,8 @@ impl Download {
             self.restarts += 1;
             self.attach(state);
         }
-        // Rule `disk.space`. A repair's partial tries may have the last copy of a node.
-        if state.is_nearly_out_of_room() && state.salvaged.is_none() {
+        // Rule `disk.space`. While the peers are damaged too, a repair's partial tries may have the last copy of a node.
+        if state.is_nearly_out_of_room() && (state.salvaged.is_none() || self.is_widely_held) {
             state.partial_tries.discard_earlier(&mut state.trie);
         }
         probe!("catch-up: a download is spilled to disk");

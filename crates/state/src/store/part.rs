@@ -49,6 +49,11 @@ pub struct Written {
 }
 
 impl Checkpoint {
+    /// About the most that it will write.
+    pub fn planned_bytes(&self) -> usize {
+        self.limits.part_bytes
+    }
+
     /// Encodes, writes and syncs. After a failure the state can take no more checkpoints.
     pub fn write(self) -> io::Result<Written> {
         self.write_with(None)

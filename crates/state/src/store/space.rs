@@ -2,7 +2,7 @@
 //!
 //! **`disk.space`.** The *spare* room is what is free, and what garbage takes. Garbage may come to 55% of the live data, but
 //! to no more than half of the spare room, so a tight disk is cleaned harder. What is unsaved, and what has been logged since
-//! the last checkpoint, is *pending*. The disk is *short* once less is free than three times that, or than that and a
+//! the last checkpoint, even for blocks that lost, is *pending*. The disk is *short* once less is free than three times that, or than that and a
 //! quarter of the spare room.
 //!
 //! A block writes only to memory, so no bound on its size is needed. While the disk is short, execution waits, with no
@@ -14,7 +14,8 @@
 //! spilled. If what is pending may not fit at all, no old state is kept, and next to no garbage.
 //!
 //! Once less is free than three times what is pending, a download keeps only the partial trie that it is filling in, unless it
-//! repairs a damaged state. On a short disk, a manifest that gives up partial tries is followed by a round of cleaning.
+//! repairs a damaged state from a root that few peers hold. What else a node keeps while it is behind may take half of what is
+//! free (`snapshot.consensus-ahead`, `flow.disk`). On a short disk, a manifest that gives up partial tries is followed by a round of cleaning.
 
 use tess_disk::Disk;
 

@@ -1,13 +1,17 @@
 //! Rule `disk.space` (bug 4460). Whatever clients write, a disk with room for the state and one block stops no node.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tess_protocol::api::{ReadAt, Response};
-use tess_protocol::{CellId, Height, NodeId, NodeIndex};
-use tess_sim::{Setup, Sim, WorkerKind};
+use tess_consensus::Message;
+use tess_disk::Disk;
+use tess_protocol::api::{Phase, ReadAt, Response};
+use tess_protocol::{CellId, Height, NodeId, NodeIndex, NodeSet};
+use tess_replica::{PeerMessage, TestLimits};
+use tess_sim::{Sending, Setup, Sim, WorkerKind};
 
-use crate::stories::{SECOND, comes_back};
+use crate::stories::{SECOND, assert_reached, comes_back};
 
 const ALL: Range<usize> = 0..4;
 const ROWS: u32 = 1_000;
@@ -125,9 +129,155 @@ fn a_node_returns((mut sim, cell): (Sim, CellId)) {
     ALL.for_each(|node| comes_back(&mut sim, node, 5 * SECOND));
 }
 
+fn lose_pieces(sending: &mut Sending) {
+    if let PeerMessage::Piece(_) = sending.message {
+        sending.to = NodeSet::EMPTY;
+    }
+}
+
+/// For so long, no piece of a snapshot reaches node 3, while clients send large calls that change one row each.
+fn download_hangs_under_large_calls(sim: &mut Sim, cell: CellId, time: Duration) {
+    sim.meddle(lose_pieces);
+    sim.start([3]);
+    let replies = rewrite::<4_000>(sim, cell, 64, 1, time);
+    assert!(replies as u64 * 16_000 > 3 * STATE_BYTES, "{replies}");
+    sim.meddle(|_| {});
+}
+
+/// Bug 4580.
+#[test]
+fn the_calls_that_a_wiped_node_keeps_during_a_long_download_leave_room_for_the_state() {
+    let (mut sim, cell) = filled(300);
+    rewrite::<3>(&mut sim, cell, 1, 1, 25 * SECOND);
+    sim.wipe([3]);
+    sim.limit_disk([3], 3 * STATE_BYTES);
+
+    download_hangs_under_large_calls(&mut sim, cell, 20 * SECOND);
+    rewrite::<4_000>(&mut sim, cell, 16, 1, 5 * SECOND);
+
+    comes_back(&mut sim, 3, 5 * SECOND);
+    assert_reached(&["catch-up: spooled batches are given up for room"]);
+}
+
+/// Bug 4580. It then replays more calls than its log has room for.
+#[test]
+fn so_do_those_of_a_node_with_an_old_state() {
+    let (mut sim, cell) = filled(400);
+    sim.kill([3]);
+    rewrite::<3>(&mut sim, cell, 1, 1, 25 * SECOND);
+
+    download_hangs_under_large_calls(&mut sim, cell, 20 * SECOND);
+    rewrite::<4_000>(&mut sim, cell, 16, 1, 5 * SECOND);
+
+    comes_back(&mut sim, 3, 5 * SECOND);
+}
+
+/// Bug 4580. Node 0 signs headers but casts no vote, so every block needs that of node 3, which logs the calls first.
+/// Once it refuses, the others log the calls again and again for blocks that lose (bug 4740).
+#[test]
+fn so_do_those_that_a_node_votes_for_meanwhile() {
+    let (mut sim, cell) = filled(400);
+    sim.kill([3]);
+    rewrite::<3>(&mut sim, cell, 1, 1, 25 * SECOND);
+    sim.start([3]);
+    sim.meddle(|sending| match (sending.from, &sending.message) {
+        (0, PeerMessage::Consensus(_, Message::Vote(_) | Message::Proposal(_) | Message::Chain(_))) => {
+            sending.to = NodeSet::EMPTY
+        }
+        _ => lose_pieces(sending),
+    });
+
+    let replies = rewrite::<4_000>(&mut sim, cell, 128, 1, 25 * SECOND);
+    sim.meddle(|_| {});
+
+    assert!(replies as u64 * 16_000 > STATE_BYTES / 2, "{replies}");
+    comes_back(&mut sim, 3, 5 * SECOND);
+}
+
+/// Bug 4580. Only a certificate lets a node prune its log.
+#[test]
+fn a_node_that_gets_no_certificate_does_not_fill_its_disk_with_its_log() {
+    let (mut sim, cell) = filled(400);
+    sim.meddle(|sending| {
+        if let PeerMessage::HeaderShare(..) | PeerMessage::Certificate(..) | PeerMessage::Snapshots(..) =
+            sending.message
+        {
+            sending.to = sending.to.without(NodeIndex(3));
+        }
+    });
+
+    let replies = rewrite::<4_000>(&mut sim, cell, 64, 1, 20 * SECOND);
+    sim.meddle(|_| {});
+    rewrite::<4_000>(&mut sim, cell, 16, 1, 5 * SECOND);
+
+    assert!(replies as u64 * 16_000 > 3 * STATE_BYTES, "{replies}");
+    comes_back(&mut sim, 3, 5 * SECOND);
+}
+
+/// What was left of bug 4460. The node gets no lease, and only two thirds of each state, so its target keeps changing.
+#[test]
+fn the_repair_of_a_damaged_state_under_load_does_not_fill_the_disk() {
+    let (mut sim, cell) = filled(400);
+    rewrite::<3>(&mut sim, cell, 1, 1, 35 * SECOND);
+    let disk = sim.disk(3);
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("state-segment-")) {
+        let file = disk.open(name).unwrap();
+        let at = file.size().unwrap() / 2;
+        file.write_at(at, &[0; 8]).and_then(|()| file.sync()).unwrap();
+    }
+    sim.meddle(lose_pieces);
+    assert!(sim.run_until(120 * SECOND, |sim| sim.metric(3, "tess_states_distrusted_total") > 0));
+    let rewritten_at = sim.now() + 22 * SECOND;
+    let mut pieces = BTreeMap::<_, u64>::new();
+    sim.meddle(move |sending| match &sending.message {
+        PeerMessage::KeepSnapshot(_) => sending.to = NodeSet::EMPTY,
+        PeerMessage::Piece(_) if sending.at < rewritten_at => sending.to = NodeSet::EMPTY,
+        PeerMessage::Piece(piece)
+            if *pieces.entry(piece.id().0).and_modify(|it| *it += 1).or_default() > 80 =>
+        {
+            sending.to = NodeSet::EMPTY
+        }
+        _ => {}
+    });
+
+    rewrite::<3>(&mut sim, cell, 2, 30, 50 * SECOND);
+
+    sim.meddle(|_| {});
+    comes_back(&mut sim, 3, 10 * SECOND);
+    assert_reached(&["recovery: a damaged checkpoint is salvaged"]);
+}
+
+/// What is left of bug 4580. The node follows consensus, and only a checkpoint lets it prune the blocks. The calls are large,
+/// since it writes its log only once megabytes have gathered.
+#[test]
+#[should_panic(expected = "bug 4580")]
+fn the_log_of_a_node_whose_download_never_ends_stops_growing() {
+    let test_limits = TestLimits { log_segment_bytes: Some(8 << 10), ..TestLimits::default() };
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, test_limits, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    let call_for_a_minute = |sim: &mut Sim| {
+        for _ in 0..900 {
+            let client = sim.new_client();
+            sim.begin_call(&client, cell, "run", &[0u32; 4_000]);
+            sim.run_for(SECOND / 15);
+        }
+    };
+    (0..2).for_each(|_| call_for_a_minute(&mut sim));
+    sim.meddle(lose_pieces);
+    sim.wipe([3]);
+
+    let [earlier, later] = [(); 2].map(|()| {
+        call_for_a_minute(&mut sim);
+        sim.disk_bytes(3)
+    });
+    assert_eq!(sim.status(3).unwrap().phase, Phase::Syncing);
+
+    assert!(later < earlier * 3 / 2, "bug 4580: {earlier} bytes, and then {later}");
+}
+
 /// A reader retains so many heights, 6 s apart, and reads them for 30 s while the state is rewritten. Returns how many it still can.
-fn heights_kept(retained: usize) -> usize {
-    let (mut sim, cell) = filled(600);
+fn heights_kept(retained: usize, percent: u64) -> usize {
+    let (mut sim, cell) = filled(percent);
     let read = |sim: &mut Sim, at| {
         let ticket = sim.begin_query_at(NodeId { subnet: cell.subnet, index: NodeIndex(0) }, at);
         let Response::Read(_, answer) = sim.wait(&ticket) else { panic!("that is no answer to a read") };
@@ -147,12 +297,18 @@ fn heights_kept(retained: usize) -> usize {
 /// Bug 4035.
 #[test]
 fn one_long_read_lasts_on_a_disk_of_six_times_the_state_however_that_is_rewritten() {
-    assert!([1, 4].map(heights_kept).iter().all(|kept| *kept > 0));
+    assert!([1, 4].into_iter().all(|retained| heights_kept(retained, 600) > 0));
+}
+
+/// Bug 4035. Here the disk fills unless heights end, and the last is lost unless it is spared and the pins go first.
+#[test]
+fn one_of_four_long_reads_lasts_on_a_disk_that_has_room_for_no_more() {
+    assert_eq!(heights_kept(4, 350), 1);
 }
 
 /// What is left of bug 4035.
 #[test]
 #[should_panic(expected = "a height has gone")]
 fn four_long_reads_last_on_a_disk_of_six_times_the_state() {
-    assert_eq!(heights_kept(4), 4, "a height has gone");
+    assert_eq!(heights_kept(4, 600), 4, "a height has gone");
 }
