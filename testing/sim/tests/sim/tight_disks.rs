@@ -255,19 +255,16 @@ fn the_log_of_a_node_whose_download_never_ends_stops_growing() {
     let test_limits = TestLimits { log_segment_bytes: Some(8 << 10), ..TestLimits::default() };
     let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, test_limits, ..Setup::default() });
     let cell = sim.install_probe(0, 1);
-    let call_for_a_minute = |sim: &mut Sim| {
-        for _ in 0..900 {
-            let client = sim.new_client();
-            sim.begin_call(&client, cell, "run", &[0u32; 4_000]);
-            sim.run_for(SECOND / 15);
-        }
-    };
-    (0..2).for_each(|_| call_for_a_minute(&mut sim));
+    for _ in 0..240 {
+        let client = sim.new_client();
+        sim.begin_call(&client, cell, "run", &0u32);
+        sim.run_for(SECOND / 2);
+    }
     sim.meddle(lose_pieces);
     sim.wipe([3]);
 
     let [earlier, later] = [(); 2].map(|()| {
-        call_for_a_minute(&mut sim);
+        rewrite::<4_000>(&mut sim, cell, 16, 1, 10 * SECOND);
         sim.disk_bytes(3)
     });
     assert_eq!(sim.status(3).unwrap().phase, Phase::Syncing);
