@@ -872,3 +872,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4600 | [the machine code of deleted modules filled a disk](bug-4600-old-machine-code-filled-the-disk.md) |
 | 4601 | [resident modules took 2.3 GiB beside the memory budget](bug-4601-resident-modules-passed-the-memory.md) (partly open) |
 | 4740 | [the calls of blocks that lost filled the log](bug-4740-blocks-that-lost-filled-the-log.md) |
+| 4702 | [a downloading node can hold its batches for longer than its story allows](bug-4702-late-finality-keeps-batches.md) (open) |
