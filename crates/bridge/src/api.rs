@@ -190,8 +190,12 @@ impl Api {
         let named = cell.module.methods.get(method).and_then(|it| it.named.as_ref());
         let args = values::json_args(handler, named, args).map_err(Answer::bad_request)?;
         self.cells.freshness.catch_up(&self.session, cell.id.subnet).await?;
-        let answer =
-            self.querier.query(pool, client, &Query { cell: cell.id, method: method.clone(), args }).await?;
+        let query = Query { cell: cell.id, method: method.clone(), args };
+        let answer = match self.querier.query(pool, client, &query).await {
+            // It ran the cell's present module, so a second try would only take as long again.
+            Err(error @ tess_query::Error::TooManyRounds) => return Ok(Some(error.into())),
+            answer => answer?,
+        };
         if answer.summary.module != cell.module.hash {
             return Ok(None);
         }
@@ -217,7 +221,7 @@ impl Api {
             match read(&self.cells.describe(name).await?).await {
                 Ok(Some(answer)) => return Ok(answer),
                 Err(answer) if is_fresh || answer.status >= 500 => return Err(answer),
-                _ if began.elapsed() > pool.timeout() => {
+                _ if is_fresh && began.elapsed() > pool.timeout() => {
                     return Err(Answer::error(
                         StatusCode::SERVICE_UNAVAILABLE,
                         "the cell keeps being upgraded; try again",

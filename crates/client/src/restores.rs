@@ -77,7 +77,7 @@ fn ancestry_in(pages: &[Page]) -> Result<Ancestry, Malformed> {
 }
 
 /// What the state with this header shows under [`keys::recent_ancestry`].
-pub(crate) struct RecentAncestry {
+pub struct RecentAncestry {
     header: Header,
     ancestry: Ancestry,
 }

@@ -99,8 +99,19 @@ impl Querier {
         client: &Client,
         query: &Query,
     ) -> Result<Answer, Error> {
+        Ok(self.ask(pool, client, query, FRESH_ROUNDS_MAX).await?.0)
+    }
+
+    /// With the rows, if a source keeps their height.
+    async fn ask(
+        &self,
+        pool: &ConnectionPool,
+        client: &Client,
+        query: &Query,
+        fresh_rounds_max: u32,
+    ) -> Result<(Answer, Option<Snapshot>), Error> {
         let (mut wanted, mut rounds) = (self.guess(client, query).await, 0);
-        while rounds < FRESH_ROUNDS_MAX && fits_in(REQUESTS_AT_ONCE, &wanted) {
+        while rounds < fresh_rounds_max && fits_in(REQUESTS_AT_ONCE, &wanted) {
             rounds += 1;
             let (mut snapshot, is_enough) = match Snapshot::newest(pool, client, query.cell, &wanted).await {
                 Err(tess_client::Error::HeightExpired(_)) => break,
@@ -108,7 +119,7 @@ impl Querier {
             };
             match self.run_on(pool, client, query, &mut snapshot).await? {
                 Some(Ok(verdict)) if !snapshot.has_aged(pool) => {
-                    return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
+                    return Ok((self.conclude(pool, query, &snapshot, verdict, rounds), None));
                 }
                 Some(Err(missed)) => {
                     // A range is kept whole, since the run may have stopped early in it.
@@ -139,9 +150,9 @@ impl Querier {
                 }
             },
         );
-        let answer = answer.await??;
+        let (answer, snapshot) = answer.await??;
         client.see(query.cell.subnet, answer.certificate.header.height);
-        Ok(Answer { rounds: rounds + answer.rounds, ..answer })
+        Ok((Answer { rounds: rounds + answer.rounds, ..answer }, Some(snapshot)))
     }
 
     /// `found` has the rows that the oldest attempt has come to. The caller and each attempt have one clone of it.
@@ -153,7 +164,7 @@ impl Querier {
         attempt: &Attempt,
         wanted: &[Wanted],
         found: Arc<Mutex<Vec<Wanted>>>,
-    ) -> Result<Answer, Error> {
+    ) -> Result<(Answer, Snapshot), Error> {
         let mut fetcher = Fetcher::new(attempt, &self.room);
         let mut snapshot = fetcher.take(query.cell, wanted).await?;
         let mut is_rival = attempt.is_rival();
@@ -162,19 +173,18 @@ impl Querier {
                 None => return Err(tess_client::Error::HeightExpired(snapshot.header().height).into()),
                 Some(Ok(verdict)) => {
                     if snapshot.has_aged(pool) {
-                        let row =
-                            attempt.apart(pool.carry_on(client, query.cell, snapshot.row.clone())).await;
-                        // It may read the time, so it runs again. Any further row would be of a height that nobody keeps.
-                        let then = std::mem::replace(&mut snapshot.row, row);
+                        let then = snapshot.row.clone();
+                        attempt.apart(snapshot.carry_on(pool, client)).await;
+                        // The time and the module may be others, so it runs again. Any further row would be of a height that nobody keeps.
                         if snapshot.row != then
                             && let Some(Ok(verdict)) =
                                 attempt.apart(self.run_on(pool, client, query, &mut snapshot)).await?
                         {
-                            return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
+                            return Ok((self.conclude(pool, query, &snapshot, verdict, rounds), snapshot));
                         }
-                        snapshot.row = then;
+                        snapshot.go_back_to(then);
                     }
-                    return Ok(self.conclude(pool, query, &snapshot, verdict, rounds));
+                    return Ok((self.conclude(pool, query, &snapshot, verdict, rounds), snapshot));
                 }
                 Some(Err(mut missed)) => {
                     if is_rival && Arc::strong_count(&found) == 2 {

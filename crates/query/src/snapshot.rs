@@ -1,7 +1,9 @@
 //! Fetching ranges of one cell, all at one height.
 
 use futures_util::future::try_join_all;
-use tess_client::{Attempt, CellReading, Client, ConnectionPool, Error, Page, Reading, Walk, with_row};
+use tess_client::{
+    Attempt, CellReading, Client, ConnectionPool, Error, Page, Reading, RecentAncestry, Walk, with_row,
+};
 use tess_execution::query::{Circumstances, ROW_BYTES_MAX, Rows, Wanted};
 use tess_protocol::api::ReadAt;
 use tess_protocol::keys::{self, KeyRange};
@@ -25,6 +27,8 @@ pub(crate) struct Snapshot {
     /// Without entries.
     pub(crate) row: CellReading,
     pub(crate) rows: Rows,
+    /// That of the row's height, once the snapshot has been carried on.
+    ancestry: Option<RecentAncestry>,
 }
 
 /// Fetches more rows for a snapshot whose height a source keeps.
@@ -99,7 +103,12 @@ pub(crate) fn fits_in(requests: usize, wanted: &[Wanted]) -> bool {
 impl Snapshot {
     /// It has no rows yet.
     pub(crate) fn of(cell: CellId, reading: &CellReading) -> Self {
-        Self { cell, row: CellReading { entries: Vec::new(), ..*reading }, rows: Rows::default() }
+        Self {
+            cell,
+            row: CellReading { entries: Vec::new(), ..*reading },
+            rows: Rows::default(),
+            ancestry: None,
+        }
     }
 
     /// With the pages that follow the cell's row.
@@ -133,6 +142,16 @@ impl Snapshot {
 
     pub(crate) fn header(&self) -> Header {
         self.row.certificate.header
+    }
+
+    /// Rule `paging.carry-on`. Returns whether the rows hold at the newest height, which is then the snapshot's.
+    pub(crate) async fn carry_on(&mut self, pool: &ConnectionPool, client: &Client) -> bool {
+        pool.carry_on(client, self.cell, &mut self.row, &mut self.ancestry).await
+    }
+
+    /// Takes back a [`Self::carry_on`].
+    pub(crate) fn go_back_to(&mut self, row: CellReading) {
+        (self.row, self.ancestry) = (row, None);
     }
 
     /// Whether it was fresh when it came, and is no longer.

@@ -8,13 +8,13 @@ use tess_protocol::keys::KeyRange;
 use tokio::time::timeout;
 
 use crate::snapshot::{Snapshot, fits_in};
-use crate::{Answer, Error, Querier, Query};
+use crate::{Answer, Error, FRESH_ROUNDS_MAX, Querier, Query};
 
 /// Rule `fresh.silence`.
 const STALE_AFTER: Duration = Duration::from_secs(5);
 
 /// It subscribes to the rows that the query has used, and runs it on each update. If those are too many it subscribes
-/// only to the cell's row, and reads them again.
+/// only to the cell's row, and reads them again once the cell has run a message.
 pub struct Watch {
     querier: Querier,
     pool: ConnectionPool,
@@ -25,13 +25,25 @@ pub struct Watch {
     /// Whether the rows have once been too large for one update.
     is_large: bool,
     last: Option<Answer>,
+    /// The last answer's rows, while only the cell's row is subscribed to.
+    held: Option<Snapshot>,
 }
 
 impl Querier {
     /// Updates are at least `interval` apart.
     pub fn watch(&self, pool: &ConnectionPool, client: &Client, query: Query, interval: Duration) -> Watch {
         let (querier, pool, client) = (self.clone(), pool.clone(), client.clone());
-        Watch { querier, pool, client, query, interval, subscription: None, is_large: false, last: None }
+        Watch {
+            querier,
+            pool,
+            client,
+            query,
+            interval,
+            subscription: None,
+            is_large: false,
+            last: None,
+            held: None,
+        }
     }
 }
 
@@ -55,6 +67,7 @@ impl Watch {
     }
 
     async fn update(&mut self) -> Result<Answer, Error> {
+        let mut fresh_rounds_max = FRESH_ROUNDS_MAX;
         if let Some(last) = self.last.clone() {
             let (subscription, ranges) = match self.subscription.take() {
                 Some(subscription) => subscription,
@@ -63,6 +76,13 @@ impl Watch {
             match self.subscription.insert((subscription, ranges.clone())).0.next().await {
                 Ok(reading) if reading.is_stale => return Ok(Answer { is_stale: true, ..last }),
                 Ok(reading) if let Some(answer) = self.run_on(&reading, &ranges).await? => return Ok(answer),
+                Ok(reading) if ranges.is_empty() && reading.summary.seq == last.summary.seq => {
+                    if let Some(answer) = self.run_on_held().await? {
+                        return Ok(answer);
+                    }
+                    // Only the rows of a kept height can be carried on.
+                    fresh_rounds_max = 0;
+                }
                 Ok(_) => {}
                 Err(tess_client::Error::TooManyKeys(_)) => self.is_large = true,
                 Err(error) => {
@@ -71,8 +91,11 @@ impl Watch {
                 }
             }
         }
-        let answer = self.querier.query(&self.pool, &self.client, &self.query).await?;
+        self.held = None;
+        let (answer, snapshot) =
+            self.querier.ask(&self.pool, &self.client, &self.query, fresh_rounds_max).await?;
         let ranges = self.ranges();
+        self.held = snapshot.filter(|_| ranges.is_empty());
         self.subscription.take_if(|(_, subscribed)| *subscribed != ranges);
         Ok(answer)
     }
@@ -96,6 +119,19 @@ impl Watch {
             (if limit.is_backwards { Keys::Last } else { Keys::First })(start, end, limit.entries)
         }));
         Ok((self.pool.subscribe_cell(&self.client, self.query.cell, &keys, self.interval).await?, ranges))
+    }
+
+    /// `None` unless the rows that are held still hold, and are all that the query needs.
+    async fn run_on_held(&mut self) -> Result<Option<Answer>, Error> {
+        let Self { querier, pool, client, query, held, .. } = self;
+        // A run that is dropped takes the rows with it.
+        let Some(mut snapshot) = held.take() else { return Ok(None) };
+        if !snapshot.carry_on(pool, client).await {
+            return Ok(None);
+        }
+        client.see(query.cell.subnet, snapshot.header().height);
+        let ending = querier.run_on(pool, client, query, &mut snapshot).await?;
+        Ok(ending.and_then(Result::ok).map(|verdict| held.insert(snapshot).answer(pool, verdict, 0)))
     }
 
     /// `None` if the query now needs other rows.

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import { Cell, Client, InterfaceChanged, keys, only, Reader, type Declaration } from "../src/index.ts";
 import { readModule } from "../src/module-rows.ts";
 import { query, watchQuery } from "../src/query/index.ts";
@@ -320,6 +322,51 @@ test("a watch beyond what a gateway takes is refused, until another has ended", 
 
   stops.forEach((stop) => stop.abort());
   relays.client.disconnect();
+});
+
+// Bug 4782.
+test("a watched query that needs other rows keeps its place among 64 watches", async () => {
+  const { relays, cell } = await throughRelays(await chain());
+  const stop = new AbortController();
+  await Promise.all([...Array(63).keys()].map((row) => cell.watch([cell.entry("rows", row)], stop).next()));
+  const args = { reads: [{ Follow: [300, 2] }] };
+  const targets = [100, 200];
+
+  for await (const answer of watchQuery(cell, "digest", args, patient())) {
+    if (answer.isStale) continue;
+    if (targets.length === 0) break;
+    await cell.call("link", { rows: [[300, targets.pop()]] }, patient());
+  }
+
+  stop.abort();
+  relays.client.disconnect();
+  assert.deepEqual(targets, []);
+});
+
+// Bug 4781.
+test("a watch of many rows fetches them again only once its cell has run a message", async () => {
+  const rows = (await deploy("../testing/cells/listings"))(client);
+  for (let from = 0; from < 3000; from += 500)
+    await rows.call("fill", { from, to: from + 500, padding_bytes: 800 }, patient());
+  const { relays, cell } = await throughRelays(rows);
+  let pages = 0;
+  relays.all((message, { forward }) => ((pages += Number(isLaterPage(message))), forward(message)));
+  const args = { reads: [{ Walk: { from: 0, to: 3000, count: 3000, is_backwards: false, joins: false } }] };
+  const watch = watchQuery(cell, "digest", args, patient());
+  const first = verdict((await watch.next()).value);
+  const fetched = pages;
+  const changed = (async () => {
+    for await (const answer of watch) if (!isDeepStrictEqual(verdict(answer), first)) return verdict(answer);
+  })();
+
+  await sleep(9000);
+  const whileIdle = pages - fetched;
+  await rows.call("link", { rows: [[7, 1]] }, patient());
+
+  assert.deepEqual(await changed, verdict(await rows.call("digest", args, patient())));
+  relays.client.disconnect();
+  // A starved machine may cost it the height once.
+  assert.ok(fetched > 10 && whileIdle < 1.5 * fetched, `${fetched} pages, and then ${whileIdle}`);
 });
 
 // Bug 4030.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { compare } from "../src/bytes.ts";
-import { Rows } from "../src/query/rows.ts";
+import { justAfter, Rows } from "../src/query/rows.ts";
 
 /** Reads the rows of these numbers in a map of 500,000, one after another. */
 function follow(numbers: number[]) {
@@ -28,4 +28,24 @@ test("a run that hops about a map is given few rows, and one that goes through i
   assert(fetched < 15_000, String(fetched));
 
   assert(follow(Array.from({ length: 100_000 }, (_, at) => at)).rounds <= 6);
+});
+
+// Bug 4787.
+test("a run's guesses do not each search all that is known of absent keys", () => {
+  const key = (it: number) => Uint8Array.of(0x6d, 0x2f, it >> 8, it);
+  const rows = new Rows();
+  for (let at = 1000; at < 61_000; at++)
+    rows.add({ start: key(at), end: justAfter(key(at)), reverse: false }, [], true);
+  const cpuOfRun = (guesses: number) => {
+    const began = process.cpuUsage();
+    rows.beginRun();
+    for (let at = guesses; at > 0; at--) assert.equal(rows.get(key(at)), undefined);
+    const { user, system } = process.cpuUsage(began);
+    return user + system;
+  };
+
+  // The first run pays for compiling.
+  const [, ofOne, ofAll] = [1, 1, 250].map(cpuOfRun);
+
+  assert(ofAll < 15 * ofOne, `${ofAll} µs against ${ofOne}`);
 });

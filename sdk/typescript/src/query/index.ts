@@ -74,14 +74,14 @@ async function* changes<S extends Shape, M extends Name<S>>(
 
 /**
  * Gives each run, and whether it is stale. It subscribes to the rows that the query has used, and runs it on each update. If those
- * are too many it subscribes only to the cell's row, and reads them again.
+ * are too many it subscribes only to the cell's row, and reads them again once the cell has run a message.
  */
 async function* runs<S extends Shape>(
   { client }: Cell<S>,
   asked: Typed,
   options: WatchOptions,
 ): AsyncGenerator<[Ended, boolean]> {
-  const querier = Querier.of(client);
+  const [querier, asking] = [Querier.of(client), { ...options, isWatched: true }];
   const runOn = async (read: CellRead, wanted: Wanted[]): Promise<Ended> => {
     const snapshot = new Snapshot(asked.cell, read);
     const page = ({ limit, end }: Wanted, i: number) => ({
@@ -90,11 +90,13 @@ async function* runs<S extends Shape>(
     });
     snapshot.add(wanted, wanted.map(page));
     const verdict = await querier.run(asked, snapshot, options);
-    return verdict ? { verdict, snapshot } : querier.ask(asked, options);
+    if (verdict) return { verdict, snapshot };
+    const isIdle = wanted.length === 0 && read.seq === last.snapshot.read.seq;
+    return isIdle ? querier.askAgain(asked, last.snapshot, asking) : querier.ask(asked, asking);
   };
   const toWatch = ({ snapshot: { rows } }: Ended): Wanted[] => (fitIn(1, rows.used) ? rows.used : []);
 
-  let last = await querier.ask(asked, options);
+  let last = await querier.ask(asked, asking);
   yield [last, isStale(client, last)];
   while (!options.signal?.aborted) {
     const wanted = toWatch(last);
@@ -115,6 +117,8 @@ async function* runs<S extends Shape>(
         last = ended ?? last;
         yield [last, !ended || isStale(client, ended)];
       }
+      // The next subscription may need this one's place among the client's watches.
+      await updates.return(undefined);
     } finally {
       void updates.return(undefined);
     }

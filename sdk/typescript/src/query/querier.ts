@@ -8,7 +8,7 @@ import { readModule } from "../module-rows.ts";
 import { isKept } from "../modules.ts";
 import { cellName } from "../network.ts";
 import type { Stamp } from "../proof.ts";
-import { provenanceIn, provenanceRange } from "../restores.ts";
+import { provenanceIn, provenanceRange, type Provenance } from "../restores.ts";
 import type { Pages } from "../rivals.ts";
 import type { Verdict } from "../wire.ts";
 import { Program, type Query } from "./program.ts";
@@ -29,6 +29,12 @@ export interface Ended {
   snapshot: Snapshot;
 }
 
+interface AskOptions extends WaitOptions {
+  /** Rows of a kept height then come with its provenance, so that `askAgain` can carry them on. */
+  isWatched?: boolean;
+  freshRoundsMax?: number;
+}
+
 /** Remembers one client's compiled modules, and which rows each query has lately used. No answer depends on it. */
 export class Querier {
   static readonly #ofClients = new WeakMap<Client, Querier>();
@@ -45,16 +51,28 @@ export class Querier {
     return this.#ofClients.get(client)!;
   }
 
-  async ask(query: Typed, options: WaitOptions): Promise<Ended> {
+  async ask(query: Typed, options: AskOptions): Promise<Ended> {
     const name = `${cellName(query.cell)} ${query.method} ${toHex(query.args)}`;
     const ended = await this.#ask(query, this.#used.get(name) ?? (await this.#guess(query)), options);
     remember(this.#used, REMEMBERED_MAX, name, ended.snapshot.rows.used);
     return ended;
   }
 
-  async #ask(query: Typed, wanted: Wanted[], options: WaitOptions): Promise<Ended> {
-    const { client } = this;
-    for (let round = 1; round <= FRESH_ROUNDS_MAX && fitIn(REQUESTS_AT_ONCE, wanted); round++) {
+  /** As `ask`, for a cell that seems to have run no message since the snapshot. If that is proven, it fetches no rows. */
+  async askAgain(query: Typed, { read: then, rows }: Snapshot, options: AskOptions): Promise<Ended> {
+    const snapshot = new Snapshot(query.cell, await this.client.carryOn(query.cell, then, options), rows);
+    if (snapshot.read !== then) {
+      this.client.see(query.cell.subnet, snapshot.read.stamp.height);
+      const verdict = await this.run(query, snapshot, options);
+      if (verdict) return { verdict, snapshot };
+    }
+    // Only the rows of a kept height can be carried on.
+    return this.ask(query, { ...options, freshRoundsMax: 0 });
+  }
+
+  async #ask(query: Typed, wanted: Wanted[], options: AskOptions): Promise<Ended> {
+    const [{ client }, { freshRoundsMax = FRESH_ROUNDS_MAX }] = [this, options];
+    for (let round = 1; round <= freshRoundsMax && fitIn(REQUESTS_AT_ONCE, wanted); round++) {
       let [snapshot, unread]: [Snapshot?, Wanted[]?] = [];
       try {
         [snapshot, unread] = await Snapshot.newest(client, query.cell, wanted, options);
@@ -83,7 +101,7 @@ export class Querier {
     pages: Pages,
     first: Wanted[],
     found: { wanted: Wanted[] },
-    options: WaitOptions,
+    options: AskOptions,
   ): Promise<Ended & { stamp: Stamp }> {
     const fetcher = new Fetcher(pages, this.#room);
     try {
@@ -92,8 +110,10 @@ export class Querier {
       const { rows, read } = snapshot;
       for (let round = 1; round <= ROUNDS_MAX; round++) {
         let verdict = await this.run(query, snapshot, options);
-        if (verdict && snapshot.hasAged(this.client))
-          verdict = (await this.#carryOn(query, pages, snapshot, options)) ?? verdict;
+        const hasAged = snapshot.hasAged(this.client);
+        if (verdict && (hasAged || options.isWatched))
+          snapshot.read = { ...read, provenance: await provenanceAt(pages, read.stamp) };
+        if (verdict && hasAged) verdict = (await this.#carryOn(query, snapshot, options)) ?? verdict;
         if (verdict) return { verdict, snapshot, stamp: snapshot.read.stamp };
         if (rows.missed.length === 0) throw new CursorExpired(read.stamp.height);
         // A rival that has outlived the others takes over from them.
@@ -113,20 +133,10 @@ export class Querier {
   }
 
   /** Moves the snapshot to the newest height if its cell has not changed, and gives the verdict there, since the query may read the time. */
-  async #carryOn(
-    query: Typed,
-    pages: Pages,
-    snapshot: Snapshot,
-    options: WaitOptions,
-  ): Promise<Verdict | undefined> {
+  async #carryOn(query: Typed, snapshot: Snapshot, options: WaitOptions): Promise<Verdict | undefined> {
     const then = snapshot.read;
-    // The verdict is true at its own height, even if that is no longer kept.
-    const shown = await pages
-      .later([provenanceRange()], then.stamp.height)
-      .catch((error) => (error instanceof CursorExpired ? undefined : Promise.reject(error)));
-    const earlier = { ...then, provenance: shown && provenanceIn(shown.pages[0]) };
-    snapshot.read = await this.client.carryOn(query.cell, earlier, options);
-    const verdict = snapshot.read === earlier ? undefined : await this.run(query, snapshot, options);
+    snapshot.read = await this.client.carryOn(query.cell, then, options);
+    const verdict = snapshot.read === then ? undefined : await this.run(query, snapshot, options);
     if (!verdict) snapshot.read = then;
     return verdict;
   }
@@ -151,6 +161,16 @@ export class Querier {
     const [program, rows] = [this.#ofCells.get(cellName(query.cell)), new Rows()];
     if (program && has(program, query)) await program.run(query, { timeUs: 0, height: 0, seq: 0 }, rows);
     return rows.missed;
+  }
+}
+
+/** There is none if the height is no longer kept. A verdict is still true at that height. */
+async function provenanceAt(pages: Pages, { height }: Stamp): Promise<Provenance | undefined> {
+  try {
+    return provenanceIn((await pages.later([provenanceRange()], height)).pages[0]);
+  } catch (error) {
+    if (error instanceof CursorExpired) return undefined;
+    throw error;
   }
 }
 

@@ -34,6 +34,8 @@ export class Rows {
   #hasDropped = false;
   /** By map, how many of its rows a run had used when one last reached on in it. */
   readonly #usedBefore = new Map<string, number>();
+  /** By map, this run's guess for its rows. The search for one may pass thousands of segments without a row. */
+  readonly #guessed = new Map<string, Uint8Array | undefined>();
   /** In order, and without overlaps. */
   #segments: Segment[] = [];
   /** Where this run has last found a row. */
@@ -92,6 +94,7 @@ export class Rows {
   }
 
   beginRun(): void {
+    this.#guessed.clear();
     for (const segment of this.#segments) {
       segment.used = undefined;
       segment.needed.fill(0);
@@ -105,6 +108,12 @@ export class Rows {
     const found = this.seek(key, justAfter(key), false);
     const map = this.#guesses > guesses && mapOf(key);
     if (!map) return found?.value;
+    const name = toHex(map.start);
+    if (!this.#guessed.has(name)) this.#guessed.set(name, this.#firstValueIn(map));
+    return this.#guessed.get(name);
+  }
+
+  #firstValueIn(map: KeyRange): Uint8Array | undefined {
     for (const { rows } of this.#segmentsIn(map)) {
       const [first, past] = indices(rows, map);
       if (first < past) return rows[first].value;

@@ -28,11 +28,10 @@ const STORE_PREFIX_BYTES = 8;
 
 /** The rows of one cell that have been proven at one height. */
 export class Snapshot {
-  readonly rows = new Rows();
-
   constructor(
     readonly cell: CellId,
     public read: CellRead,
+    readonly rows = new Rows(),
   ) {}
 
   /** From the answers to `withRow` of these ranges. Returns it with what is left of those that have too few rows. */

@@ -23,12 +23,9 @@ enum Page {
     Holds(Duration),
 }
 
-/// A pool of three gateways in front of one node. `manner` is told whether the gateway is the first to have been asked for a
-/// later page, and how many later pages have been asked for.
-async fn pool_through(
-    shop: &Shop,
-    manner: impl Fn(bool, usize) -> Page + Send + Sync + 'static,
-) -> ConnectionPool {
+/// The addresses of three gateways in front of one node, for one client. `manner` is told whether the gateway is the first to have
+/// been asked for a later page, and how many later pages have been asked for.
+async fn gateways(shop: &Shop, manner: impl Fn(bool, usize) -> Page + Send + Sync + 'static) -> Vec<String> {
     let (manner, counts) = (Arc::new(manner), Arc::new((std::sync::OnceLock::new(), AtomicUsize::new(0))));
     let mut addresses = Vec::new();
     for gateway in 0..3 {
@@ -73,6 +70,14 @@ async fn pool_through(
             }
         });
     }
+    addresses
+}
+
+async fn pool_through(
+    shop: &Shop,
+    manner: impl Fn(bool, usize) -> Page + Send + Sync + 'static,
+) -> ConnectionPool {
+    let addresses = gateways(shop, manner).await;
     let (verifier, options) = (shop.site.pool().verifier().clone(), tess_client::Options::default());
     ConnectionPool::with_upstream(verifier, &Upstream::Gateways(addresses), options)
         .with_timeout(Duration::from_secs(60))
@@ -120,6 +125,23 @@ async fn a_query_of_too_many_rounds_has_no_verdict() {
     shop.site.expect(r#"query listings digest [{"Follow":[300,255]}]"#, 1, "Send it as a call");
 }
 
+/// Bug 4783.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bridge_says_that_a_query_has_too_many_rounds_though_they_outlast_its_timeout() {
+    let (shop, _) = with_chain().await;
+    let file = shop.site.path(".tess/network.json");
+    let mut network: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    network["gateways"] = gateways(&shop, |_, _| Page::Holds(Duration::from_millis(50))).await.into();
+    fs::write(file, network.to_string()).unwrap();
+    let _bridge = shop.site.start("bridge --config bridge.toml --via-gateways --timeout 9");
+
+    let args = json!([[{ "Follow": [300, 255] }]]);
+    let (status, answer) =
+        shop.post("/query", json!({ "cell": "listings", "method": "digest", "args": args }));
+
+    assert!(status == 422 && answer.to_string().contains("Send it as a call"), "{status} {answer}");
+}
+
 /// Bug 4028. Every gateway is slow, so the query takes over 4 s at one height.
 #[tokio::test]
 async fn a_slow_query_is_stale_if_its_cell_has_changed_and_is_otherwise_of_a_newer_height() {
@@ -141,6 +163,67 @@ async fn a_slow_query_is_stale_if_its_cell_has_changed_and_is_otherwise_of_a_new
     assert!(busy.is_stale);
     assert!(quiet.certificate.header.time.since(asked) > Duration::from_secs(2), "{quiet:?}");
     assert_eq!(busy.verdict, quiet.verdict);
+}
+
+/// Bug 4780. The upgrade runs no handler, so the cell's `seq` stands still.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_query_never_gives_the_old_modules_answer_for_a_height_after_an_upgrade() {
+    let (shop, user) = with_chain().await;
+    let source = include_str!("../../../../../testing/cells/listings/src/lib.rs");
+    shop.site.json("new changed");
+    fs::write(shop.site.path("changed/src/lib.rs"), source.replace("0x100_0000_01b3", "3")).unwrap();
+    shop.site.json("build changed -o changed.wasm");
+    let (begun, mut has_begun) = mpsc::unbounded_channel();
+    let is_upgraded = Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let manner = {
+        let is_upgraded = is_upgraded.clone();
+        move |_, _| {
+            _ = begun.send(());
+            Page::Holds(Duration::from_millis(if is_upgraded.load(Ordering::Relaxed) { 150 } else { 500 }))
+        }
+    };
+    let (pool, reads) = (pool_through(&shop, manner).await, vec![Read::Follow(300, 30)]);
+    let old = user.call("digest", &reads).await;
+    let (client, query) = (user.client.clone(), user.query("digest", &reads));
+    let asked = tokio::spawn(async move { Querier::default().query(&pool, &client, &query).await.unwrap() });
+
+    has_begun.recv().await;
+    shop.site.json("deploy changed.wasm --name listings");
+    is_upgraded.store(true, Ordering::Relaxed);
+    let upgraded = user.pool.present(SubnetId(0)).await.unwrap().header.height;
+    let answer = asked.await.unwrap();
+
+    assert!(answer.verdict != old || answer.certificate.header.height < upgraded, "{answer:?}");
+    assert!(answer.verdict == old || answer.verdict == user.call("digest", &reads).await);
+    assert_ne!(user.call("digest", &reads).await, old);
+}
+
+/// Bug 4781.
+#[tokio::test]
+async fn a_watch_of_many_rows_fetches_them_again_only_once_its_cell_has_run_a_message() {
+    let shop = Shop::with_listings().await;
+    let (user, pages) = (User::of(&shop), Arc::new(AtomicUsize::new(0)));
+    for from in (0..3_000u32).step_by(500) {
+        user.call("fill", &(from, from + 500, 800u16)).await;
+    }
+    let counted = pages.clone();
+    let pool = pool_through(&shop, move |_, count| {
+        counted.store(count, Ordering::Relaxed);
+        Page::Passes
+    });
+    let reads = vec![Read::Walk { from: 0, to: 3_000, count: 3_000, is_backwards: false, joins: false }];
+    let mut watch =
+        Querier::default().watch(&pool.await, &user.client, user.query("digest", &reads), Duration::ZERO);
+    let first = watch.next().await.unwrap().verdict;
+    let fetched = pages.load(Ordering::Relaxed);
+    let mut next_change = async || while watch.next().await.unwrap().verdict == first {};
+
+    assert!(tokio::time::timeout(Duration::from_secs(9), next_change()).await.is_err());
+
+    // A starved machine may cost it the height once.
+    assert!(fetched > 10 && pages.load(Ordering::Relaxed) < 5 * fetched / 2, "{fetched}, {pages:?}");
+    user.call("link", &vec![(7u32, 1u32)]).await;
+    tokio::time::timeout(crate::net::TIMEOUT, next_change()).await.unwrap();
 }
 
 /// Bug 4013. The map has 96 MB.
