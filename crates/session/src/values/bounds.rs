@@ -7,7 +7,7 @@ use tess_interface::{StoredMap, Type};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::limits::CELL_KEY_BYTES_MAX;
 
-use super::{Selection, parse};
+use super::{Selection, parse, parse_json};
 
 /// A key, or its first members.
 #[derive(Clone, Copy)]
@@ -67,10 +67,22 @@ impl Selection<'_> {
 
 fn encode(map: &StoredMap, role: &str, given: Option<Given>) -> Result<Option<Vec<u8>>> {
     let encoded = given.map(|given| match given {
+        // Taken for the text of a first member, JSON with a slip in it would prove that no such rows exist.
+        Given::Word(word) if let Some(json) = members_in(map, word) => {
+            let encoded = || anyhow::Ok(map.encode_leading(&parse_json(json)?)?);
+            encoded().context("it is read as JSON, so put any text that begins with a bracket in an array")
+        }
         Given::Word(word) => parse(word, |json| map.encode_leading(json)),
         Given::Json(json) => Ok(map.encode_leading(json)?),
     });
     encoded.transpose().with_context(|| {
         format!("`{role}` is not the start of a key of `{}`, which is {}", map.name, map.key)
     })
+}
+
+/// The word without a byte order mark, if it begins as an array or an object of a key's first members does.
+fn members_in<'a>(map: &StoredMap, word: &'a str) -> Option<&'a str> {
+    let json = word.trim_start_matches('\u{feff}');
+    (matches!(map.key, Type::Tuple(_) | Type::Struct(_)) && json.trim_start().starts_with(['[', '{']))
+        .then_some(json)
 }

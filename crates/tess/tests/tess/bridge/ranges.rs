@@ -74,6 +74,19 @@ async fn tess_and_the_bridge_read_a_map_by_a_prefix_backwards_and_up_to_a_limit(
     shop.site.expect("read listings rows --prefix 1", 1, "Use `from` and `to`");
 }
 
+/// Bug 4788.
+#[tokio::test]
+async fn a_bound_with_a_slip_in_its_json_is_not_taken_for_a_city() {
+    let shop = Shop::with_listings().await;
+    let read = |bound: &str| format!("read listings shows --prefix {bound}");
+
+    for bound in [r#"["York",5.0]"#, r#"["York",5,]"#, "[York,5]", r#"{"town":"York"}"#] {
+        shop.site.expect(&read(bound), 1, "is not the start of a key");
+    }
+    assert_eq!(prices(shop.site.json(&read("\u{feff}[\"York\",5]"))), [3, 4]);
+    assert_eq!(shop.site.json(&read(r#"["[York]"]"#))["value"], json!([]));
+}
+
 #[tokio::test]
 async fn limits_and_directions_hold_across_pages() {
     let shop = Shop::with_listings().await;
