@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tess_ceremony::Entry;
 use tess_client::ConnectionPool;
@@ -317,7 +317,8 @@ pub fn read_founding(file: &Path) -> Result<Resharing> {
 }
 
 /// Begins the handover to the shares in a ceremony's `result`, or else to the version that was ordered. With `quorum` it does not
-/// wait until all members are ready. With `release`, it takes only that version, and succeeds if every subnet has activated it already.
+/// wait until all members are ready. With `release`, it takes only that version, and can be repeated. A subnet that does not enter the
+/// epoch within the session's timeout is an error.
 pub async fn activate(
     session: &Session,
     result: Option<&Path>,
@@ -332,10 +333,21 @@ pub async fn activate(
         None => session.subnets().await?,
     };
     let mut due = try_join_all(ids.into_iter().map(|id| Epochs::read_newest(session, id))).await?;
+    let await_entry = async |subnet, epoch| {
+        let has_entered =
+            timeout(session.pool.timeout(), wait_for_epoch(session, subnet, epoch)).await.is_ok();
+        on_activated(Activated { subnet, epoch, has_entered });
+        ensure!(
+            has_entered,
+            "subnet {subnet} was not seen to enter epoch {epoch}, and makes no blocks until n - f of its members do. The activation \
+             stands. `tess status` shows what they wait for"
+        );
+        Ok(())
+    };
     if let Some(result) = result.as_ref().filter(|result| due[0].has_activated(result)) {
-        on_activated(watch_entry(session, result.subnet, result.epoch).await);
-        return Ok(Vec::new());
+        return Ok(Vec::from_iter(await_entry(result.subnet, result.epoch).await.err()));
     }
+    let mut repeated = Vec::new();
     if result.is_none() {
         let version = release.or(due.iter().filter_map(Epochs::pending_version).max()).context(
             "no subnet waits for a new version. To repeat its activation, name it with --release. For new members or shares, name the \
@@ -346,7 +358,7 @@ pub async fn activate(
         for done in Vec::from_iter(due.extract_if(.., |it| it.pending_version().is_none())) {
             let epoch = done.activated.map_or(done.present.epoch, |it| it.epoch);
             if release.is_some() {
-                on_activated(watch_entry(session, done.id, epoch).await);
+                repeated.push((done.id, epoch));
             }
         }
     }
@@ -357,15 +369,12 @@ pub async fn activate(
         let pending = due.iter().find(|it| it.id == id).and_then(|it| it.pending.as_ref());
         let epoch = pending.context("no order waits to be activated there")?.epoch;
         sender.call(id, ACTIVATE, &encode(&Activation { epoch, resharing: result.clone() })).await?;
-        on_activated(watch_entry(session, id, epoch).await);
-        Ok(())
+        await_entry(id, epoch).await
     };
-    Ok(on_each(due.iter().map(|it| it.id), activate).await)
-}
-
-async fn watch_entry(session: &Session, subnet: SubnetId, epoch: Epoch) -> Activated {
-    let has_entered = timeout(session.pool.timeout(), wait_for_epoch(session, subnet, epoch)).await.is_ok();
-    Activated { subnet, epoch, has_entered }
+    let mut errors = on_each(due.iter().map(|it| it.id), activate).await;
+    let entries = join_all(repeated.into_iter().map(|(id, epoch)| await_entry(id, epoch))).await;
+    errors.extend(entries.into_iter().filter_map(Result::err));
+    Ok(errors)
 }
 
 async fn wait_for_epoch(session: &Session, id: SubnetId, epoch: Epoch) {

@@ -384,6 +384,28 @@ async fn a_wiped_node_that_learns_of_a_new_version_does_not_judge_calls_by_its_e
     eventually("its warning", async || has_learned(3).then_some(())).await;
 }
 
+/// Bug 4784. The staged program passes its check, and then does not run.
+#[tokio::test]
+async fn an_activation_fails_if_the_subnet_does_not_enter_the_epoch() {
+    let (site, next) = (Site::new(options()).await, PROTOCOL_VERSION + 1);
+    let releases = site.cluster.folder().releases();
+    let script = format!(
+        "#!/bin/sh\ncase $* in *--check) echo \"This release runs protocol version {next}, and can use the node's files.\";; *) exit 1;; esac"
+    );
+    let program = releases.join(format!("tess-protocol-{next}"));
+    fs::create_dir(releases).and_then(|()| fs::write(&program, script)).unwrap();
+    fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
+    order(&site, &format!("release {next}"));
+    for index in 0..4 {
+        shows(&site, index, &format!(r#"tess_release_staged{{version="{next}"}}"#), 1).await;
+    }
+
+    let (code, said) = site.run("govern activate --timeout 8");
+
+    // The nodes may also stop before they have shown the call's outcome.
+    assert!(code == 4 || code == 1 && said.contains("was not seen to enter epoch 1"), "{code}: {said}");
+}
+
 /// Bug 381. The tests may run as root, so a file stands in for a folder that cannot be written to.
 #[tokio::test]
 async fn a_roster_is_not_activated_while_a_member_cannot_write_its_key_folder() {
