@@ -138,10 +138,9 @@ impl Folder {
         let is_copy = birth::is_copy(&file);
         let of_nodes = nodes.iter().map(|node| self.data(*node).join(birth::FILE));
         of_nodes.filter(|it| is_copy && it.exists()).try_for_each(fs::remove_file)?;
-        if is_copy || !file.exists() {
-            // Another host's launcher may be writing it just now. Without it, a copy only needs `tess realign`.
-            _ = birth::record(&file);
-        }
+        // It is renewed at each start, as the nodes' are, since a tool that puts a copy back may leave unchanged files alone.
+        // Another host's launcher may be writing it just now. Without it, a copy only needs `tess realign`.
+        _ = birth::record(&file);
         Ok(())
     }
 

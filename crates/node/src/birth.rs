@@ -4,7 +4,7 @@
 //! Renames, hard links and changes of owner keep the time. A snapshot of the disk does too, and so goes unnoticed, as does
 //! everything on a file system that records no such time.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
@@ -17,7 +17,7 @@ pub fn record(file: &Path) -> io::Result<()> {
     let draft = file.with_added_extension("new");
     _ = fs::remove_file(&draft);
     let mut written = File::create_new(&draft)?;
-    written.write_all(birth_of(&draft)?.as_bytes())?;
+    written.write_all(birth_of(&written.metadata()?).as_bytes())?;
     written.sync_all()?;
     fs::rename(draft, file)?;
     File::open(file.with_file_name("."))?.sync_all()
@@ -27,12 +27,12 @@ pub fn record(file: &Path) -> io::Result<()> {
 pub fn is_copy(file: &Path) -> bool {
     match fs::read(file) {
         Err(error) => error.kind() != io::ErrorKind::NotFound,
-        Ok(text) => !birth_of(file).is_ok_and(|birth| birth.as_bytes() == text),
+        Ok(text) => !fs::metadata(file).is_ok_and(|found| birth_of(&found).as_bytes() == text),
     }
 }
 
 /// It is empty if the file system records none.
-fn birth_of(file: &Path) -> io::Result<String> {
-    let birth = fs::metadata(file)?.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(birth.map_or_else(String::new, |time| time.as_nanos().to_string()))
+fn birth_of(file: &Metadata) -> String {
+    let birth = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    birth.map_or_else(String::new, |time| time.as_nanos().to_string())
 }

@@ -153,6 +153,30 @@ async fn a_network_whose_whole_folder_is_copied_suspects_no_restore() {
     site.json("deploy lots.wasm --name more --subnet 0 --dir moved");
 }
 
+/// Bug 4785. Like `rsync`, it leaves the files alone that have not changed.
+#[tokio::test]
+async fn a_network_whose_whole_folder_is_put_back_suspects_no_restore() {
+    let (desk, _room) = (crate::desk::Desk::new(), crate::net::room().await);
+    let shell = |line| {
+        assert!(Command::new("sh").current_dir(desk.path("")).args(["-c", line]).status().unwrap().success())
+    };
+    fs::write(desk.path("probe.wasm"), &*crate::net::PROBE).unwrap();
+    let up = desk.start("up --subnets 2 --nodes 1");
+    desk.json("deploy probe.wasm");
+    up.interrupt();
+    shell("cp -a .tess saved");
+    desk.start("up").interrupt();
+    shell(
+        "cd .tess && find . -type f | while read file; do cmp -s $file ../saved/$file || mv $file $(mktemp -p ..); done && \
+         cd ../saved && find . -type f | while read file; do [ -e ../.tess/$file ] || cp -p $file ../.tess/$file; done",
+    );
+
+    let _up = desk.start("up");
+
+    (0..2)
+        .for_each(|subnet| _ = desk.json(&format!("deploy probe.wasm --name on{subnet} --subnet {subnet}")));
+}
+
 /// Bug 4003. The only subnet that could tell the first of its snapshot is down.
 #[tokio::test]
 async fn a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted() {
