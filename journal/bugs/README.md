@@ -873,3 +873,12 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4601 | [resident modules took 2.3 GiB beside the memory budget](bug-4601-resident-modules-passed-the-memory.md) (partly open) |
 | 4740 | [the calls of blocks that lost filled the log](bug-4740-blocks-that-lost-filled-the-log.md) |
 | 4702 | [a downloading node can hold its batches for longer than its story allows](bug-4702-late-finality-keeps-batches.md) (open) |
+| 4780 | [a slow query gave the old module's answer for a height after the upgrade](bug-4780-a-slow-query-ran-the-old-module.md) |
+| 4781 | [a watch of a large query fetched an idle cell's rows every 2 s](bug-4781-a-large-watch-fetched-an-idle-cell.md) |
+| 4782 | [a watched query ended in a client that had 64 watches](bug-4782-a-watched-query-lost-its-place.md) |
+| 4783 | [a bridge blamed upgrades for a query of too many rounds](bug-4783-a-long-query-was-blamed-on-upgrades.md) |
+| 4784 | [`tess govern activate` succeeded though the subnet did not enter the epoch](bug-4784-an-activation-succeeded-without-its-epoch.md) |
+| 4785 | [the folder of `tess up`, put back by `rsync`, counted as restored](bug-4785-rsync-hid-a-copy-of-the-whole.md) |
+| 4786 | [an order split a family's lists after an interrupted `tess family`](bug-4786-an-order-split-a-familys-lists.md) |
+| 4787 | [a TypeScript query of many absent keys blocked its thread, and gave up](bug-4787-absent-keys-blocked-a-query.md) |
+| 4788 | [`tess read` took a mistyped JSON bound for text](bug-4788-a-mistyped-bound-was-text.md) |

@@ -19,3 +19,4 @@ the others are sent it regardless, since their chains of orders must not part.
 **Cost.** Such an order needs every subnet to answer, as `tess delete --family` does.
 
 **What is left.** As with `tess delete`, a first member that is created between the check and the calls leaves the family on its own subnet only. No cell is lost, and `tess family` sets the family again. Other clients must make the check themselves.
+`no_subnet_deletes_a_family_that_has_a_member_on_another` is expected to fail.

@@ -15,3 +15,5 @@
 | Sort all, and record the old module until every cell has left it | This looks right, but the record must also reach a repeat from another folder, and the repeat must work without upgrading the named cell |
 
 **Test.** `unequal_cells_grow_if_the_larger_is_named` failed. `unequal_cells_grow_if_the_smaller_is_named` is its control.
+
+**What is left.** The repeat from another folder exits with 0. Nothing on the network says which module the named cell had. `the_same_command_finishes_that_run_from_another_folder` is expected to fail.

@@ -1,6 +1,8 @@
 //! Certified reads of a subnet's directory.
 
-use anyhow::{Context, Result, ensure};
+use std::cell::Cell;
+
+use anyhow::{Context, Result, bail, ensure};
 use borsh::BorshDeserialize;
 use tess_client::{Client, ConnectionPool};
 use tess_crypto::PublicKey;
@@ -8,7 +10,7 @@ use tess_protocol::catalog::{self, Family};
 use tess_protocol::directory::{Ownership, Recovery};
 use tess_protocol::keys::KeyRange;
 use tess_protocol::manager::Tenant;
-use tess_protocol::restore::Delegation;
+use tess_protocol::restore::{Delegation, Part};
 use tess_protocol::{CellId, SubnetId, TenantId, Time, decode, keys};
 use tess_session::Session;
 
@@ -88,6 +90,39 @@ pub async fn check_no_members(session: &Session, tenant: TenantId, name: &str) -
         );
     }
     Ok(())
+}
+
+/// No list of a family can be taken back. So an order must not give its lists to some subnets while another has a different one, as an
+/// interrupted `tess family` leaves it. A silent subnet matters only if the order would add a list somewhere.
+pub async fn check_lists_agree(session: &Session, tenant: TenantId, name: &str, new: &Family) -> Result<()> {
+    let (is_news, differing) = (Cell::new(false), Cell::new(None));
+    let look = async |subnet| {
+        session.catch_up(subnet).await?;
+        let manager = session.pool.manager(&session.client, subnet, tenant);
+        // Rule `family.restored`. A copy from a backup may give way.
+        if manager.tenant().await?.is_some()
+            && manager.closed(&Part::Family(tenant, name.into())).await?.is_none()
+        {
+            match manager.family(name).await? {
+                Some(old) if old.continues(new) => {}
+                Some(old) if !new.continues(&old) => differing.set(Some(subnet)),
+                _ => is_news.set(true),
+            }
+        }
+        Ok(())
+    };
+    session.leave_out_given_up().await;
+    let mut errors = session.on_subnets(None, look).await;
+    match (is_news.get(), differing.get(), errors.pop()) {
+        (true, Some(subnet), _) => bail!(
+            "subnet {subnet} has been given other subnets for family `{name}` since the order was proposed, and not all the others \
+             have. Finish that change, and then propose the order anew"
+        ),
+        (true, None, Some(error)) => {
+            Err(error.context(format!("every subnet must show where family `{name}` lives")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Rule `orders.same-cell`.

@@ -204,10 +204,13 @@ impl<'a> Sender<'a> {
         if let Action::Manage { tasks, .. } = &order.action {
             for task in tasks {
                 // Once one subnet has taken the order, the others must, or they could take no later one.
-                if let Task::SetFamily(SetFamily { name, family: None }) = task
+                if let Task::SetFamily(SetFamily { name, family }) = task
                     && !self.is_taken_anywhere(order).await
                 {
-                    directory::check_no_members(session, tenant, name).await?;
+                    match family {
+                        Some(family) => directory::check_lists_agree(session, tenant, name, family).await?,
+                        None => directory::check_no_members(session, tenant, name).await?,
+                    }
                 }
             }
         }

@@ -4,7 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use serde_json::{Value, json};
+use tess_client::Client;
 use tess_cluster::Options;
+use tess_protocol::directory::ORDER;
+use tess_protocol::manager::SetFamily;
+use tess_protocol::{CellId, SubnetId, TenantId, encode};
 
 use crate::desk::Desk;
 use crate::net::room;
@@ -118,4 +122,69 @@ async fn two_changes_of_a_familys_subnets_at_once_leave_it_with_one_history() {
 
         site.json(&format!("{family} --no-creators --subnets 1,2"));
     }
+}
+
+/// The tenant's key, in another program than `tess`.
+fn owner(site: &Site) -> Client {
+    let seed = hex::FromHex::from_hex(std::fs::read_to_string(site.path(".tess/user.key")).unwrap().trim());
+    Client::new(tess_crypto::SecretKey::from_seed(seed.unwrap()))
+}
+
+/// The family lives on subnet 0, and `order.json` would add subnet 1. Subnet 2 alone has been told that it is added, as by a `tess family`
+/// that has got no further.
+async fn with_a_change_under_way() -> (Site, Client) {
+    let site = Site::with_counter(Options { subnets: 3, nodes: 1, ..options() }).await;
+    site.json("family probe.wasm --name lot --creator counter --subnets 0");
+    site.draft("family probe.wasm --name lot --subnets 1", &[".tess"]);
+    let owner = owner(&site);
+    let manager = site.pool().manager(&owner, SubnetId(2), TenantId(1));
+    manager.deploy(&crate::net::PROBE).await.unwrap();
+    let mut family = manager.family("lot").await.unwrap().unwrap();
+    family.place_on(vec![SubnetId(2)]);
+    manager.set_family(&SetFamily { name: "lot".into(), family: Some(family) }).await.unwrap();
+    (site, owner)
+}
+
+/// Bug 4786.
+#[tokio::test]
+async fn an_order_gives_a_family_no_list_while_another_is_on_its_way() {
+    let (site, _) = with_a_change_under_way().await;
+
+    site.expect("govern submit order.json", 1, "no subnet was sent the order: subnet 2 has been given other");
+
+    site.json("family probe.wasm --name lot --subnets 2");
+    site.expect("govern submit order.json", 3, "could not carry it out");
+    site.enact("family probe.wasm --name lot --subnets 1", &[".tess"]);
+    assert_eq!(site.json("family probe.wasm --name lot")["earlier"], json!([[0], [2]]));
+}
+
+/// What is left of bug 4055. The order was checked just before subnet 2 got its list.
+#[tokio::test]
+#[should_panic(expected = "the subnets disagree about where family `lot` lives")]
+async fn an_order_that_races_with_the_delegate_leaves_a_family_with_one_history() {
+    let (site, owner) = with_a_change_under_way().await;
+    let order = tess_governance::file::read(&site.path("order.json"), site.cluster.network().id).unwrap();
+
+    site.pool()
+        .call(&owner, CellId::manager(SubnetId(0), TenantId(1)), ORDER, &encode(&order))
+        .await
+        .unwrap();
+
+    site.json("family probe.wasm --name lot --no-creators");
+}
+
+/// What is left of bug 1046.
+#[tokio::test]
+#[should_panic(expected = "bug 1046")]
+async fn no_subnet_deletes_a_family_that_has_a_member_on_another() {
+    let site = Site::with_counter(Options { subnets: 2, nodes: 1, ..options() }).await;
+    build(&site, "house", HOUSE);
+    site.json("deploy house.wasm");
+    site.json("family house.wasm --name lot --creator house --subnets 1");
+    open(&site, "vase");
+    let manager = site.pool().manager(&owner(&site), SubnetId(0), TenantId(1));
+
+    let deleted = manager.set_family(&SetFamily { name: "lot".into(), family: None }).await;
+
+    assert!(deleted.is_err(), "bug 1046");
 }

@@ -281,7 +281,7 @@ async fn an_upgrade_of_all() {
     const HOUSE: &str = r#"#[call] fn release() -> u8 { RELEASE } #[answer] fn opened(_answer: Answer<Created, Raw>) {}
         #[call] fn open(name: String) -> Step<()> { Family::new("lot").create(&name, &()).forward(opened::with()) }"#;
     let site = Site::with_counter(two_subnets()).await;
-    (0..2).for_each(|it| _ = build(&site, &format!("r{it}"), &HOUSE.replace("RELEASE", &it.to_string())));
+    (0..2).for_each(|it| build(&site, &format!("r{it}"), &HOUSE.replace("RELEASE", &it.to_string())));
     site.json("deploy r0.wasm --name house");
     site.json("deploy r0.wasm --name branch --subnet 1");
     site.json("family r0.wasm --name lot --creator house");

@@ -100,7 +100,7 @@ async fn all_changes_nothing_unasked_if_it_cannot_try_a_handler_that_uses_a_larg
 }
 
 /// Both cells double, for which there is room only if the larger, `c0`, goes first.
-async fn assert_unequal_cells_grow(named: &str, is_interrupted: bool) {
+async fn assert_unequal_cells_grow(named: &str, is_interrupted: bool, has_note: bool) {
     let (desk, _room) = (Desk::new(), room().await);
     let _up = desk.start("up --nodes 1");
     desk.expect("admit 1 --storage-mib 4", 0, "");
@@ -118,6 +118,8 @@ async fn assert_unequal_cells_grow(named: &str, is_interrupted: bool) {
     if is_interrupted {
         // What a run leaves that ends between the two cells.
         deploy(&desk, &second, "c0", 0, "Upgraded");
+    }
+    if has_note {
         let [c0, c1] =
             ["c0", "c1"].map(|name| desk.lines("cells").into_iter().find(|it| it["name"] == name).unwrap());
         let module: tess_crypto::Hash = serde_json::from_value(c0["module"].clone()).unwrap();
@@ -132,16 +134,23 @@ async fn assert_unequal_cells_grow(named: &str, is_interrupted: bool) {
 
 #[tokio::test]
 async fn unequal_cells_grow_if_the_smaller_is_named() {
-    assert_unequal_cells_grow("c1", false).await;
+    assert_unequal_cells_grow("c1", false, false).await;
 }
 
 /// Bug 2261.
 #[tokio::test]
 async fn unequal_cells_grow_if_the_larger_is_named() {
-    assert_unequal_cells_grow("c0", false).await;
+    assert_unequal_cells_grow("c0", false, false).await;
 }
 
 #[tokio::test]
 async fn the_same_command_finishes_a_run_that_took_the_named_cell_first() {
-    assert_unequal_cells_grow("c0", true).await;
+    assert_unequal_cells_grow("c0", true, true).await;
+}
+
+/// What is left of bug 2261.
+#[tokio::test]
+#[should_panic(expected = "runs this module already")]
+async fn the_same_command_finishes_that_run_from_another_folder() {
+    assert_unequal_cells_grow("c0", true, false).await;
 }
