@@ -339,8 +339,8 @@ pub async fn activate(
         on_activated(Activated { subnet, epoch, has_entered });
         ensure!(
             has_entered,
-            "subnet {subnet} was not seen to enter epoch {epoch}, and makes no blocks until n - f of its members do. The activation \
-             stands. `tess status` shows what they wait for"
+            "subnet {subnet} was not seen to enter epoch {epoch} in time. The activation stands, and `tess status` shows what \
+             the members wait for"
         );
         Ok(())
     };
