@@ -2,9 +2,10 @@
 //!
 //! What the kill leaves must not pass for more than it is, and the second run must finish the job.
 
-use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
+use std::sync::Mutex;
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
@@ -51,7 +52,10 @@ WRITING(write) WRITING(pwrite64) WRITING(send)
 impl Site {
     /// Returns whether the command came as far as that step. If not, it has succeeded.
     fn kill_at(&self, step: u16, line: &str) -> bool {
-        if !self.path("killer.so").exists() {
+        static COMPILING: Mutex<()> = Mutex::new(());
+        if let Ok(_turn) = COMPILING.lock()
+            && !self.path("killer.so").exists()
+        {
             fs::write(self.path("killer.c"), KILLER).unwrap();
             self.shell("cc -shared -fPIC -o killer.so killer.c -ldl");
         }
@@ -86,6 +90,21 @@ fn at_each_step(mut play: impl FnMut(u16) -> bool) {
     assert!(last > Some(3), "too few of the command's steps were seen");
 }
 
+/// The same, with a folder and a command for each step. A backup mostly waits for its node, so three steps are played at once.
+fn at_each_step_of_a_backup(site: &Site, play: impl Fn(u16, &str, &str) -> bool + Sync) {
+    let play = |step| {
+        let folder = format!("safe{step}");
+        let is_killed = play(step, &folder, &format!("backup {folder} --from {}", site.admin(0)));
+        fs::remove_dir_all(site.path(&folder)).unwrap();
+        is_killed
+    };
+    thread::scope(|scope| {
+        for lane in 0..3 {
+            scope.spawn(move || at_each_step(|turn| play(3 * turn - lane)));
+        }
+    });
+}
+
 fn one_node() -> Options {
     Options { nodes: 1, ..options() }
 }
@@ -93,15 +112,14 @@ fn one_node() -> Options {
 #[tokio::test]
 async fn a_first_backup() {
     let site = Site::with_counter(one_node()).await;
-    let (saved, line) = (site.height_of_a_new_call(), format!("backup safe --from {}", site.admin(0)));
-    at_each_step(|step| {
-        site.shell("rm -rf safe");
-        let is_killed = site.kill_at(step, &line);
-        assert!(site.verified_height("safe").is_none_or(|height| height >= saved));
+    let saved = site.height_of_a_new_call();
+    at_each_step_of_a_backup(&site, |step, safe, line| {
+        let is_killed = site.kill_at(step, line);
+        assert!(site.verified_height(safe).is_none_or(|height| height >= saved));
 
-        site.json(&line);
+        site.json(line);
 
-        assert!(site.verified_height("safe") >= Some(saved));
+        assert!(site.verified_height(safe) >= Some(saved));
         is_killed
     });
 }
@@ -110,19 +128,19 @@ async fn a_first_backup() {
 async fn a_refresh_of_a_backup() {
     let site = Site::with_counter(one_node()).await;
     site.back_up("earlier");
-    let (earlier, line) = (site.verified_height("earlier"), format!("backup safe --from {}", site.admin(0)));
+    let earlier = site.verified_height("earlier");
     let saved = site.height_of_a_new_call();
-    at_each_step(|step| {
-        site.shell("rm -rf safe && cp -r earlier safe");
-        let is_killed = site.kill_at(step, &line);
-        assert!(site.verified_height("safe") >= earlier);
+    at_each_step_of_a_backup(&site, |step, safe, line| {
+        site.shell(&format!("cp -r earlier {safe}"));
+        let is_killed = site.kill_at(step, line);
+        assert!(site.verified_height(safe) >= earlier);
         // The run that clears up after a kill may be killed too.
-        site.kill_at(step, &line);
-        assert!(site.verified_height("safe") >= earlier);
+        site.kill_at(step, line);
+        assert!(site.verified_height(safe) >= earlier);
 
-        site.json(&line);
+        site.json(line);
 
-        assert!(site.verified_height("safe") >= Some(saved));
+        assert!(site.verified_height(safe) >= Some(saved));
         is_killed
     });
 }
@@ -132,24 +150,24 @@ async fn a_refresh_of_a_backup() {
 async fn a_refresh_of_a_damaged_backup() {
     let site = Site::with_counter(one_node()).await;
     site.back_up("sound");
-    let (saved, line) = (site.height_of_a_new_call(), format!("backup safe --from {}", site.admin(0)));
+    let saved = site.height_of_a_new_call();
     site.back_up("sound");
     for prefix in ["state-manifest", "state-segment"] {
-        at_each_step(|step| {
-            site.shell("rm -rf safe && cp -r sound safe");
-            for file in fs::read_dir(site.path("safe")).unwrap().map(Result::unwrap) {
+        at_each_step_of_a_backup(&site, |step, safe, line| {
+            site.shell(&format!("cp -r sound {safe}"));
+            for file in fs::read_dir(site.path(safe)).unwrap().map(Result::unwrap) {
                 if file.file_name().to_string_lossy().starts_with(prefix)
                     && file.metadata().unwrap().len() > 0
                 {
                     flip_a_bit(&file.path(), |length| length - 1);
                 }
             }
-            let is_killed = site.kill_at(step, &line);
-            assert!(site.verified_height("safe").is_none_or(|height| height >= saved));
+            let is_killed = site.kill_at(step, line);
+            assert!(site.verified_height(safe).is_none_or(|height| height >= saved));
 
-            site.json(&line);
+            site.json(line);
 
-            assert!(site.verified_height("safe") >= Some(saved));
+            assert!(site.verified_height(safe) >= Some(saved));
             is_killed
         });
     }
