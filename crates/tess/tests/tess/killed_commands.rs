@@ -7,6 +7,7 @@ use std::process::Command;
 use std::sync::Mutex;
 use std::{fs, thread};
 
+use probe::{Op, script};
 use serde_json::{Value, json};
 use tess_cluster::{Fault, Options};
 
@@ -17,7 +18,7 @@ use crate::site::{Site, options};
 use crate::stored_types::build;
 
 /// Kills the process at step `KILL_AT`. A data folder's files are created, renamed and removed without the C library, but a sync
-/// or a write follows each of those.
+/// or a write follows each of those. A large write is no step, or a large state would take hundreds.
 const KILLER: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -40,8 +41,9 @@ static int is_call(const unsigned char *frame, long bytes) {
     type killer_##name(long a, long b, long c, long d) { return is_due() ? die() : REAL(name)(a, b, c, d); }
 #define WRITING(name) long killer_##name(long a, long b, long c, long d) __asm__(#name); \
     long killer_##name(long a, long b, long c, long d) { \
-        if (is_kind(a, S_IFREG) && is_due()) die(); \
-        if (is_kind(a, S_IFREG) && is_due()) REAL(name)(a, b, c / 2, d), die(); \
+        int is_step = is_kind(a, S_IFREG) && c < 65536; \
+        if (is_step && is_due()) die(); \
+        if (is_step && is_due()) REAL(name)(a, b, c / 2, d), die(); \
         long written = REAL(name)(a, b, c, d); \
         return is_kind(a, S_IFSOCK) && is_call((void *)b, c) && is_due() ? die() : written; \
     }
@@ -141,6 +143,26 @@ async fn a_refresh_of_a_backup() {
         site.json(line);
 
         assert!(site.verified_height(safe) >= Some(saved));
+        is_killed
+    });
+}
+
+/// Bug 4061. A download saves its progress every 32 MiB, and goes on in the same segment.
+#[tokio::test]
+async fn a_refresh_that_saves_its_progress() {
+    let site = Site::with_counter(one_node()).await;
+    site.back_up("earlier");
+    let earlier = site.verified_height("earlier");
+    let fill = hex::encode(script(&[Op::Fill { values: 70, bytes: 15_000 }]));
+    (0..36).for_each(|_| _ = site.json(&format!("call counter run --hex {fill}")));
+    at_each_step_of_a_backup(&site, |step, safe, line| {
+        site.shell(&format!("cp -r earlier {safe}"));
+        let is_killed = site.kill_at(step, line);
+        assert!(site.verified_height(safe) >= earlier);
+
+        site.json(line);
+
+        assert!(site.verified_height(safe) > earlier);
         is_killed
     });
 }
