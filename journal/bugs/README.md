@@ -860,7 +860,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4620 | [a restore that lost only a refused call hung a bridge](bug-4620-a-lost-refusal-hung-a-bridge.md) |
 | 4720 | [after a restore, a bridge's calls waited a whole timeout](bug-4720-calls-waited-a-timeout-behind-lost-nonces.md) |
 | 4621 | [a running `gatehouse serve` took no payments after a restore](bug-4621-serve-took-no-payments-after-a-restore.md) |
-| 4721 | [slow clocks hid a restore from a page whose last block was lost](bug-4721-slow-clocks-hid-an-old-backup.md) |
+| 4721 | [slow clocks hid a restore from a page or a bridge whose last block was lost](bug-4721-slow-clocks-hid-an-old-backup.md) |
 | 4722 | [the reload after a restore wiped a scan's verdict](bug-4722-a-reload-wiped-a-scans-verdict.md) |
 | 4660 | [two names can pick one number](bug-4660-two-names-pick-one-number.md) (open) |
 | 4622 | [a far bridge sent one call for each round trip](bug-4622-a-far-bridge-sent-one-call-at-a-time.md) |

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use tess_client::{Page, Reading};
 use tess_node::birth;
 use tess_protocol::keys::{self, KeyRange};
-use tess_protocol::{BlockMark, Fork, Header, Height, SubnetId, decode};
+use tess_protocol::{Ancestry, BlockMark, Fork, Header, Height, Provenance, SubnetId, decode};
 use tess_session::Session;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -28,6 +28,13 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) fn mark_of(header: Header) -> BlockMark {
     BlockMark { height: header.height, time: header.time, provenance: None }
+}
+
+/// Who made the last block, by a page of [`keys::recent_ancestry`].
+fn provenance_in(Page { entries, .. }: &Page) -> Result<Option<Provenance>> {
+    let row = |key: &[u8]| anyhow::Ok(entries.iter().find(|it| it.0 == key).map(|it| it.1.to_vec()));
+    let last = Ancestry::read(row)?.latest().max_by_key(|(_, made)| made.height);
+    Ok(last.map(|(maker, made)| Provenance::new(maker, made)))
 }
 
 /// The value of a page that was read for one key.
@@ -50,7 +57,8 @@ pub(super) async fn restored_since(
     ];
     let began = Instant::now();
     let Reading { certificate, pages, .. } = loop {
-        let ranges = Vec::from_iter(rows.iter().cloned().map(KeyRange::only));
+        let ranges =
+            Vec::from_iter(rows.iter().cloned().map(KeyRange::only).chain([keys::recent_ancestry()]));
         let reading = pool.allowing_any_age().read(Some(client), subnet, ranges).await?;
         // Rule `restore.suspected`. The makers of the next few blocks settle it.
         if row_in::<u8>(&reading.pages[0])? != Some(0) {
@@ -66,10 +74,13 @@ pub(super) async fn restored_since(
     // Before version 18 a restore left only the height of its `realign`.
     let last = forks.iter().map(|it| it.highest).max().or(row_in::<Height>(&pages[2])?);
     let last = last.max(row_in(&pages[4])?);
-    let now = mark_of(certificate.header);
+    let now = BlockMark { provenance: provenance_in(&pages[rows.len()])?, ..mark_of(certificate.header) };
     let Some(since) = since else { return Ok((last.is_some(), now)) };
     let gaps: tess_protocol::TimeGaps = row_in(&pages[3])?.unwrap_or_default();
-    let seems_lost = since.height >= now.height && since != now || gaps.contains(since.time);
+    // A lost block is above its fork, and slow clocks leave it in no gap. Only its provenance then shows the loss.
+    let is_above_a_fork = last.is_some() && since.provenance.is_some();
+    let seems_lost =
+        since.height >= now.height && since != now || gaps.contains(since.time) || is_above_a_fork;
     Ok((last > Some(since.height) || seems_lost && !pool.has_block(subnet, since).await?, now))
 }
 

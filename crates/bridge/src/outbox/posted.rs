@@ -81,13 +81,11 @@ pub(super) async fn note(
         write(session, &hold_beside(&files[0]), doubt.as_bytes())?;
     }
     let has_ids_from_the_time = if doubt.is_some() { has_ids_from_the_time } else { is_dated };
-    let posted = Posted {
-        network,
-        subnet: header.subnet,
-        payer: identity,
-        block: mark_of(header),
-        has_ids_from_the_time,
+    let block = match has_ids_from_the_time {
+        true => restored_since(session, header.subnet, None).await?.1,
+        false => mark_of(header),
     };
+    let posted = Posted { network, subnet: header.subnet, payer: identity, block, has_ids_from_the_time };
     write(session, &files[0], &encode(&posted))?;
     outbox.is_new.set(false);
     // Another bridge in the folder may have written the note that this one read.

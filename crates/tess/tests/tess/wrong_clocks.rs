@@ -107,6 +107,35 @@ async fn a_bridge_repeats_no_lost_verdict_though_the_new_chain_has_blocks_of_its
     check(&shop.moved().await);
 }
 
+/// Bug 4721. The store could be a copy that lacks lost calls, so it needs its owner's word, as it does after any other restore.
+#[tokio::test]
+async fn a_bridge_that_was_stopped_knows_of_the_restore_though_the_new_chain_has_passed_its_last_block() {
+    let (clocks, options) = Clocks::new();
+    let shop = Shop::on(Site::with_counter(options).await);
+    let basket = |pence: u64| json!(["ann", "basket", pence]).to_string();
+    let bridge = shop.bridge();
+    shop.repeat_until(200, "shop/check_out", "saved", &basket(500)).await;
+    shop.settle().await;
+    drop(bridge);
+    shop.site.back_up("safe");
+    clocks.run_fast(&shop.site).await;
+    (0..20).for_each(|_| _ = shop.site.add(0));
+    let bridge = shop.bridge();
+    let last = shop.repeat_until(409, "shop/check_out", "refused", &basket(600)).await;
+    drop(bridge);
+
+    clocks.restore(&shop.site);
+    shop.site.forget_heights();
+    let is_past = |now: Value| ["height", "time_us"].iter().all(|it| now[it].as_u64() > last[it].as_u64());
+    eventually("the lost block's place", async || {
+        is_past(shop.site.json("call counter add 0")).then_some(())
+    })
+    .await;
+
+    let _bridge = shop.bridge();
+    assert_eq!(shop.call("shop/place", "new", r#"["bob", 500]"#).0, 502);
+}
+
 #[tokio::test]
 async fn realign_delivers_a_message_that_is_dated_before_the_last_lost_one() {
     let (clocks, options) = Clocks::new();
