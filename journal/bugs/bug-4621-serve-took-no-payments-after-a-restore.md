@@ -13,3 +13,9 @@
 **Test.** "after a restore, a running server takes joins, charges and refunds". Its server has no visitor.
 
 **Cost.** One read every 2 s. The folder forgets the heights of other subnets too. If the backup lacks only the blocks since the server's last read, nothing is restarted, and the bridge waits until the chain has passed those.
+
+## A run that placed no order
+
+The tester's script ran six times with the fix, five of them with a shorter lost sale and more logging. The bridge was started again each time, and a new buyer joined. But in the first run the open page's tap on Pay showed no order, and nothing was charged. That run did not record the page's status.
+
+The gate had admitted the buyer's first ticket under a second before. That removes its code from the page and moves the button, which [then ignores taps for 0.7 s](../../gatehouse/box-office/pages/pay-button.ts). A tap at that moment would explain this run, and the tester's own Pay that left no message. It is a guess: the five later runs placed their orders.
