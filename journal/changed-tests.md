@@ -1710,6 +1710,9 @@ These tests had a restored subnet give a lost cell's number to another, which it
 | `lost_calls_go_to_a_new_cell_without_a_name…` | The owner's word is now `create_at`. Without it the calls still get 502 |
 
 Bug 814's test, `a_repeat_runs_once_though_the_nodes_and_the_bridge_went_back_by_copy`, was expected to fail, and waited for a 200. It now demands a 502, from an older folder and a new one, and through a restart.
+Bug 4005's open test in `forget.test.ts` is turned round, and also erases the lost buyer.
+
+Two testers' scripts were run as mended copies. Bug 4622's always ran version 19, and now runs the present build. Bug 4005's now runs `tess begin` in its set-up. Their checks are the same.
 
 ## Beside the last fix of bug 700
 

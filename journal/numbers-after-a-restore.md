@@ -44,4 +44,6 @@ It still compares names before it resends, since an owner can give a wrong `--nu
 
 A call costs nothing more, and a bridge's resent call one read less. `create` reads two more rows, and `tess deploy` three. Cells that are created on a restored subnet have numbers of ten digits. A program that calls `create` there with a number of its own gets a refusal that names `create_at`.
 
+With a build from before these changes, the two `lost_numbers::no_…` tests failed, as did the four of bug 814 and the four in `bridge/interrupted.rs`. Bug 4280's first script deploys its shops in the other order, and passes unchanged.
+
 A hash can collide, which is [bug 4660](bugs/bug-4660-two-names-pick-one-number.md).
