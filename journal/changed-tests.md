@@ -1740,3 +1740,18 @@ The reader wrote none of them, and compared 98e1ef2c with ca33fa14.
 
 A simulated disk now counts a removed file for as long as it is open, as a real one does. `a_write_past_the_capacity_fails_until_a_file_is_removed` therefore also closes the file, and checks that the write fails until then.
 `heights_kept` takes the disk's size, which is the same for its two older tests. Nobody but their author has checked these changes.
+
+## The tests of bugs 734 and 4003, without their fixes
+
+Each fix was switched off in turn, in one build.
+
+| Switched off | Fails |
+|---|---|
+| A node notices a copied folder | `a_folder_that_is_put_back_by_copy_counts_as_restored` |
+| A launcher excuses a copy of its whole folder | `a_network_whose_whole_folder_is_copied_suspects_no_restore` |
+| A Rust client fails on two cells | `a_name_that_has_two_cells_leads_to_neither_until_one_is_deleted` |
+| The peers' heads are heard | All ten passing tests in `witnesses.rs`, and both new ones in `realigning.rs` |
+| Founders wait for a governor | `a_machine_that_goes_back_to_before_its_first_start_founds_nothing`, `founders_begin_only_on_a_governors_word_for_their_present_run`, and the test of `tess admit` |
+| A used permit is known | **None.** Since founders wait for a governor, `a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data` passed without it. It now also demands that `tess found` refuses that permit |
+
+The tests of bugs 756, 4640 and 4646 failed without their fixes too.

@@ -11,6 +11,7 @@ Both go on serving, and no message is lost. They cross again once the first subn
 |---|---|
 | Believe the old epoch again if its members say so | Those keys may have been stolen, which is why they were replaced |
 | Take a proof only from the subnet's own members | A subnet that has missed several handovers can link to none of them |
+| First ask the members of the old epoch, and refuse the proof while they deny it | Leavers could then keep a subnet from ever learning of a true handover. And the proof would still be taken while they are down |
 | Go back on a certificate that contradicts the proof | The likely fix. It must be later than the handover and show the old epoch's row, so it needs a witness, and an exchange whose form is frozen would have to carry it |
 
 **Test.** The simulator's `a_lost_chains_proof_misleads_no_other_subnet` is expected to fail.

@@ -21,3 +21,12 @@ It would have to wait for the others in the new epoch too, so this delays no res
 **Test.** `restored_nodes_enter_no_lost_epoch_while_a_survivor_is_silent`.
 
 **What is left.** If the only silent survivors are members that the lost epoch replaced, they look just like leavers.
+The nodes then wait for the newcomer, and save nothing. The survivor keeps its chain, and the way out is to restore them again with the older safe copies.
+
+| Option | Why it was not built |
+|---|---|
+| Wait until the operator names that member as gone | That is this bug again. The name is a seat's, so it would also give up a newcomer that has survived |
+| Enter only once the newcomer is seen to run | The likely fix, and it delays no restore. But its links are refused until then, and the exchange outside links names nobody. The node would have to try a handshake with the keys in the proof |
+| Leave the epoch again when the survivor speaks | A node never signs for an earlier epoch again, and a leaver that lies could send nodes back and forth |
+
+`restored_nodes_enter_no_lost_epoch_while_the_member_that_it_replaced_is_silent` is expected to fail.

@@ -174,6 +174,8 @@ async fn nodes_whose_permits_are_put_back_wait_for_the_member_that_has_the_chain
 fn a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data() {
     let desk = without_data_and_with_its_permit_back();
     assert!(!serves(&desk), "a second chain has begun");
+    // Nor does it make a founder that waits for `tess begin`.
+    without_data_and_with_its_permit_back().expect(FOUND, 1, "It can be used only once");
 }
 
 /// Bug 734. The node has just the files that it had at its first start.

@@ -289,3 +289,37 @@ fn restored_nodes_enter_no_lost_epoch_while_a_survivor_is_silent() {
         assert_eq!(add(&mut sim, cell, 1), 106);
     }
 }
+
+/// What is left of bug 4462. The silent survivor is the member that the lost epoch replaced.
+#[test]
+#[should_panic(expected = "they have entered the lost epoch")]
+fn restored_nodes_enter_no_lost_epoch_while_the_member_that_it_replaced_is_silent() {
+    const STAYERS: [usize; 3] = [0, 2, 3];
+    const REPLACED: usize = 4;
+    let mut sim = Sim::new(Setup { nodes: 4, real_signatures: false, ..Setup::default() });
+    let cell = sim.install_probe(0, 1);
+    let saved = sim.status(0).unwrap().finalized.0;
+    assert!(sim.run_until(200 * SECOND, |sim| sim.metric(0, "tess_checkpoint_height") > saved));
+    let (backup, height) = (sim.backup(0), sim.metric(0, "tess_checkpoint_height"));
+    sim.kill([1]);
+    sim.begin_handover(0, Some(&[1]));
+    let copies = sim.safe_copies();
+    sim.run_for(10 * SECOND);
+    let proof = sim.epoch_proof(0).unwrap();
+    sim.kill(ALL);
+    sim.put_back(STAYERS, &copies);
+    sim.allow_second_final_block();
+    sim.forget_history(SubnetId(0), tess_protocol::Height(height).next());
+    sim.restore(STAYERS.into_iter().chain([REPLACED]), &backup);
+    sim.run_for(30 * SECOND);
+    assert_eq!(add(&mut sim, cell, 100), 100);
+    sim.kill(STAYERS.into_iter().chain([REPLACED]));
+
+    sim.restore(STAYERS, &backup);
+    for _ in 0..80 {
+        sim.show_as_stranger(STAYERS, &proof);
+        sim.run_for(SECOND / 4);
+    }
+
+    assert_eq!(sim.known_epoch(0, 0), Epoch::FIRST, "they have entered the lost epoch");
+}
