@@ -102,7 +102,7 @@ What counts as *spare* took four tries.
 | it had signed one of our last three headers | Peers that were only 170 ms late made five nodes compare. In `liars_who_claim_to_be_slow_turn_no_call_away` a call took 1.15 s, for 0.5 |
 | it had signed our last certified header, or the one before | The same. It also showed [bug 4701](bugs/bug-4701-a-burst-of-certificates.md) |
 | an agreeing share of its had *arrived* since then | That story's waits were as before in four seeds of six, and 0.9 s in two. But a peer that had died still counted for two heights, which is 3 s in an idle subnet. With a quarter of all faults being wrong states, 4 seeds of 222 stopped |
-| **that, and it has voted in the newest finalized round** | Those four seeds pass without the operator |
+| **that, and it has voted in the newest finalized round** | Those four seeds pass without the operator, and no seed of about 120 stopped. With no comparison, 7 seeds of 24 needed the operator |
 
 A node that comes back from a snapshot has kept none of the shares that it then waits for. So `that_subnet_answers_within_5_s_if_the_node_was_away_for_60_s` took 5.4 s, for 4.9. A node that has signed a height now answers a peer's unsigned header with its own, once.
 
