@@ -882,3 +882,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4786 | [an order split a family's lists after an interrupted `tess family`](bug-4786-an-order-split-a-familys-lists.md) |
 | 4787 | [a TypeScript query of many absent keys blocked its thread, and gave up](bug-4787-absent-keys-blocked-a-query.md) |
 | 4788 | [`tess read` took a mistyped JSON bound for text](bug-4788-a-mistyped-bound-was-text.md) |
+| 4824 | [a second server gave a buyer a second sealing key](bug-4824-a-second-server-gave-a-second-key.md) |

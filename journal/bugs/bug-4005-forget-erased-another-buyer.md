@@ -24,11 +24,11 @@
 
 A new person's name now ends in the key of the device that opened the account, which no restore gives to another buyer. A buyer who has details keeps their person, which the office reads from the stored contact. So a change of device gives no second key, and resets no declines. Older accounts keep their names in the same way.
 
-That read would double the cost of a join. The office skips it for a number that was unused when the request began, since such an account has no details. This needs no change in the cell, where the option above needed a row for each buyer and another reply.
+That read would double the cost of a join. The office skips it for an account that the request has just opened, since that has no details. It first counted the accounts itself, which was [bug 4824](bug-4824-a-second-server-gave-a-second-key.md).
 
 `forget` destroys every key under the buyer's number, and those that the same device left under other numbers, unless an account still uses them. So it reaches the lost chain's copy of a buyer who has joined again.
 It also takes the key of a lost buyer who had the same number, as before. Sparing that one would risk missing a key that the buyer made on another device in the lost time.
 
 **Tests.** "the buyer who gets a lost one's number has another key…" and "a buyer keeps one key on another device…".
 
-**Cost.** 33 bytes in each person's name. One read for a change of card, and for each join after a restore until the numbers pass the lost ones or `serve` is restarted.
+**Cost.** 33 bytes in each person's name. One read for a change of card.

@@ -66,10 +66,8 @@ async function isSigned(statement: string, signature: string, key: KeyObject): P
 }
 
 export class Office {
-  readonly #enrolments: Batches<number>;
+  readonly #enrolments: Batches<{ buyer: number; is_new: boolean }>;
   readonly #details: Batches<boolean>;
-  /** No account from this number on has details yet. So a first join, of which there are thousands a second, needs no read. */
-  #accounts?: number;
 
   constructor(
     private readonly tess: Tess,
@@ -122,11 +120,9 @@ export class Office {
     fingerprint: string;
     signed_in_to: number | null;
   }): Promise<{ buyer: number; person: string }> {
-    const firstNew = this.#accounts ?? (await this.bridge.read<number>("buyers")).value ?? 0;
-    const { value: buyer } = await this.#enrolments.call(args, ENROLMENT_BYTES);
-    this.#accounts = Math.max(this.#accounts ?? firstNew, buyer + 1);
-    const earlier =
-      buyer < firstNew ? (await this.bridge.read<Field>("contacts", buyer)).value?.person : undefined;
+    const { buyer, is_new } = (await this.#enrolments.call(args, ENROLMENT_BYTES)).value;
+    // There are thousands of first joins a second, so those make no read.
+    const earlier = is_new ? undefined : (await this.bridge.read<Field>("contacts", buyer)).value?.person;
     const isOwn = earlier !== undefined && partsOf(this.event, earlier)?.buyer === buyer;
     return { buyer, person: isOwn ? earlier : personOf(this.event, buyer, args.holder) };
   }

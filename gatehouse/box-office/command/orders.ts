@@ -20,8 +20,8 @@ export function referenceOf(event: string, key: Key, referenceId: string | null)
 
 /** Fails if the cell is of an earlier release. */
 export async function requireThisRelease(tess: Tess, event: string): Promise<void> {
-  await tess.read(event, "refund_shares").catch((error: Error) => {
-    if (!error.message.includes("refund_shares")) throw error;
+  await tess.read(event, "holder_padding").catch((error: Error) => {
+    if (!error.message.includes("holder_padding")) throw error;
     throw new Error(
       "the event's cell is of an earlier release of Gatehouse, so run `gatehouse deploy` first",
     );

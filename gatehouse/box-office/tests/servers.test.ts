@@ -6,6 +6,7 @@ import { cpSync, mkdirSync, readdirSync, readFileSync, writeFileSync } from "nod
 import { join } from "node:path";
 import { before, test } from "node:test";
 import { brotliDecompressSync, gunzipSync } from "node:zlib";
+import { toHex } from "@tessellate/client";
 import { request } from "undici";
 import { scratch } from "../../../sdk/typescript/tests/network.ts";
 import { Bridge } from "../command/bridge.ts";
@@ -130,4 +131,19 @@ test("a server finds the folder's new bridge once the old one refuses its connec
   writeFileSync(file, running);
 
   assert.equal((await bridge.read("buyers")).value, read("buyers"));
+});
+
+// Bug 4824. The second server has had a join, and has not seen Ann's.
+test("a buyer keeps one sealing key on a new device, whichever server takes the card", async () => {
+  const [site, contact] = [await reserveOrigin(), { name: "Ann", email: "ann@example.org" }];
+  await organiser.serveToo(site);
+  const [earlier, phone] = [at(site), at(site)];
+  await earlier.enrol(organiser.verify(earlier, "4823"), contact);
+  const { number } = await organiser.join("4824");
+  await organiser.run("restore", `summer/${number}`, toHex(phone.session.key));
+  const before = keyring();
+
+  assert.equal(await phone.enrol(organiser.verify(phone, "4824"), contact), number);
+
+  assert.deepEqual(keyring(), before);
 });

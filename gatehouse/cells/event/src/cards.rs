@@ -62,6 +62,15 @@ pub struct Enrolment {
     pub signed_in_to: Option<u32>,
 }
 
+/// The reply of [`enrol`].
+#[data]
+#[derive(Debug, PartialEq, Eq)]
+pub struct Enrolled {
+    pub buyer: u32,
+    /// Whether this call has opened the account, which then has no details, and so no sealing key.
+    pub is_new: bool,
+}
+
 /// The arguments of [`set_details`].
 #[data]
 pub struct Details {
@@ -78,19 +87,23 @@ pub struct Details {
 ///
 /// The details follow in [`set_details`], so that they are only ever sealed under the one key of a buyer who exists.
 #[call]
-pub fn enrol(holder: PublicKey, fingerprint: Fingerprint, signed_in_to: Option<u32>) -> Result<u32, Refusal> {
+pub fn enrol(
+    holder: PublicKey,
+    fingerprint: Fingerprint,
+    signed_in_to: Option<u32>,
+) -> Result<Enrolled, Refusal> {
     enrol_each(vec![Enrolment { holder, fingerprint, signed_in_to }])?.remove(0)
 }
 
 /// [`enrol`] for each in turn, with `None` for a refusal. One key's calls pass through one node, which takes too few for a crowd.
 #[call]
-pub fn enrol_all(items: Vec<Enrolment>) -> Result<Vec<Option<u32>>, Refusal> {
+pub fn enrol_all(items: Vec<Enrolment>) -> Result<Vec<Option<Enrolled>>, Refusal> {
     Ok(enrol_each(items)?.into_iter().map(Result::ok).collect())
 }
 
 /// What all items share is done once, since that node's share of a block's gas is what limits the rate of joins.
 #[inline(never)]
-fn enrol_each(items: Vec<Enrolment>) -> Result<Vec<Result<u32, Refusal>>, Refusal> {
+fn enrol_each(items: Vec<Enrolment>) -> Result<Vec<Result<Enrolled, Refusal>>, Refusal> {
     require_office()?;
     Terms::get().require_not_over()?;
     require(unkeyed().next().is_none(), Refusal::Rekeying)?;
@@ -106,7 +119,7 @@ fn enrol_each(items: Vec<Enrolment>) -> Result<Vec<Result<u32, Refusal>>, Refusa
 
 impl Enrolment {
     /// A new account gets the number `buyers`, which then rises. Nothing undoes an item, so it must refuse before it writes.
-    fn enrol(self, buyers: &mut u32) -> Result<u32, Refusal> {
+    fn enrol(self, buyers: &mut u32) -> Result<Enrolled, Refusal> {
         let Self { holder, fingerprint, signed_in_to } = self;
         require(fingerprint.starts_with(&KEYED), Refusal::Invalid)?;
         let (known, first_user) = (HOLDERS.get(&holder), FINGERPRINTS.get(&fingerprint));
@@ -122,7 +135,7 @@ impl Enrolment {
         if first_user.is_none() {
             FINGERPRINTS.insert(&fingerprint, &buyer);
         }
-        Ok(buyer)
+        Ok(Enrolled { buyer, is_new: known.is_none() })
     }
 }
 

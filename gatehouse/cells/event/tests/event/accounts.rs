@@ -40,7 +40,8 @@ fn an_item_of_a_batch_that_is_refused_changes_nothing_and_spares_the_others() {
     let numbers = net.call(&office(), enrol_all::call(cell, &enrolments)).unwrap();
     let are_set = net.call(&office(), set_details_all::call(cell, &details)).unwrap();
 
-    assert_eq!(numbers, [None, Some(1), None, Some(1), Some(2)]);
+    let numbers = Vec::from_iter(numbers.into_iter().map(|it| it.map(|it| (it.buyer, it.is_new))));
+    assert_eq!(numbers, [None, Some((1, true)), None, Some((1, false)), Some((2, true))]);
     assert_eq!(are_set, [None, Some(true), None, Some(true), Some(true)]);
     assert_eq!((net.get(cell, &BUYERS), net.entry(cell, &HOLDERS, &buyer(3).key())), (Some(3), None));
     assert_eq!(net.entries(cell, &CARDS).len(), 3);
@@ -115,7 +116,7 @@ fn a_stranger_who_signs_in_a_newcomers_key_does_not_get_her_card_and_cannot_sign
 
     let give_card = |signed_in_to| enrol::call(cell, &newcomer, &fingerprint(5), &signed_in_to);
     assert_eq!(net.call(&office(), give_card(None)), refused(Refusal::KeyUsed));
-    assert_eq!(net.call(&office(), give_card(Some(0))), Ok(0));
+    assert_eq!(net.call(&office(), give_card(Some(0))).map(|it| (it.buyer, it.is_new)), Ok((0, false)));
 }
 
 /// Bug 897.

@@ -94,10 +94,10 @@ impl Festival {
     }
 
     pub(crate) fn enrol(&mut self, user: &User, card: u32) -> Outcome<u32, Refusal> {
-        let buyer =
+        let enrolled =
             self.net.call(&office(), enrol::call(self.cell, &user.key(), &fingerprint(card), &None))?;
         assert!(self.set_details(user, card, 0)?);
-        Ok(buyer)
+        Ok(enrolled.buyer)
     }
 
     pub(crate) fn set_details(&mut self, user: &User, card: u32, given_ms: u64) -> Outcome<bool, Refusal> {
