@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::time::Duration;
+
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tess_crypto::Hash;
@@ -11,10 +13,14 @@ use tess_protocol::catalog::{
 use tess_protocol::import::{Import, Lineage, LineageRow};
 use tess_protocol::keys::{self, KeyRange};
 use tess_protocol::{CellId, TenantId, decode};
+use tokio::time::{Instant, sleep};
 
 use crate::{Error, Manager};
 
 /// A list of several pages may be of several heights. It has all that was there throughout, and nothing that never was.
+/// Longer than a restarted subnet waits for its peers (rule `restore.witnessed`).
+const SUSPICION_WAIT: Duration = Duration::from_secs(15);
+
 impl Manager {
     /// All of the tenant's cells, named or not, in the order of their numbers.
     pub async fn cells(&self) -> Result<Vec<(CellId, CellEntry)>, Error> {
@@ -126,8 +132,15 @@ impl Manager {
             && self.get(catalog::retired_number(self.cell(number))).await?.is_none())
     }
 
-    /// Rule `restore.numbers`.
+    /// Rule `restore.numbers`. A suspicion counts, unless it soon ends by itself, as after a restart.
     pub async fn has_been_restored(&self) -> Result<bool, Error> {
+        let deadline = Instant::now() + SUSPICION_WAIT;
+        while let Some(is_certain) = self.row::<bool>(keys::suspected_restore()).await? {
+            if is_certain || Instant::now() >= deadline {
+                return Ok(true);
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
         let [cleared, reported] = keys::past_restores();
         Ok(self.get(cleared).await?.is_some() || self.get(reported).await?.is_some())
     }

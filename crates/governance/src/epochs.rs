@@ -283,7 +283,8 @@ pub async fn roster(session: &Session, subnet: SubnetId, seats: &[(usize, PathBu
     let Epochs { id, present, pending, activated, .. } = Epochs::read_newest(session, subnet).await?;
     ensure!(
         activated.is_none(),
-        "subnet {id} is in the middle of a handover. Propose this once it has entered its next epoch"
+        "subnet {id} is in the middle of a handover. Propose this once it has entered its next epoch, or once the order \
+         `cancel-change` has called that off"
     );
     if let Some(PendingChange { epoch, .. }) = pending {
         session.remark(format!(

@@ -71,7 +71,8 @@ impl Payer {
         ensure!(
             latest == nth || config.nth == Some(nth),
             "nothing is posted. This is cell {nth} of its name, but cell {latest} has been served, so a restore has lost that one. \
-             To go on with cell {latest}'s keys, delete it, and deploy it with `--nth {latest}`. To go on with this cell's, \
+             To go on with cell {latest}'s keys, deploy it with `--nth {latest}` and that cell's `--number`, and delete it first only if it has \
+             another number. To go on with this cell's, \
              add `nth = {nth}` to the outbox's settings"
         );
         Ok(())

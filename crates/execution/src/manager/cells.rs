@@ -48,6 +48,13 @@ impl Runner<'_> {
         }
         name.as_deref().map_or(Ok(()), check_name)?;
         let mut entry = new_entry(ctx, cell.tenant, module, name.map_or(CellName::None, CellName::Plain))?;
+        if let Numbering::Vouched(Some(nth)) = numbering
+            && let Some(present) = ctx.state.read::<CellEntry>(&CellEntry::key(cell))
+            && entry.nth > 0
+            && (&present.name, present.module) == (&entry.name, module)
+        {
+            return recount(ctx, cell, CellEntry { nth: nth.get(), ..present });
+        }
         require_unused(ctx, cell, &entry)?;
         match numbering {
             Numbering::Checked => require_no_lost_number(ctx, cell, &entry)?,
@@ -150,6 +157,19 @@ impl Runner<'_> {
             Ending::Failed(failure) => Answer::Failed(failure),
         }
     }
+}
+
+/// Rule `restore.numbers`. Mends the count of a cell that has come back with a lost one's number, which deleting it would retire.
+fn recount(ctx: &mut BlockContext, cell: CellId, entry: CellEntry) -> Result<Answer, Failure> {
+    let handle = ctx.open_living_cell(cell).ok_or(Failure::UnknownCell)?;
+    if ctx.row(handle).summary.seq > 0 {
+        return Err(invalid(format!(
+            "cell {cell} has run messages, whose payments have its count in their keys, so that cannot change"
+        )));
+    }
+    ctx.state.write(&CellEntry::key(cell), &entry);
+    tess_routing::note_counted_cell(&mut ctx.state, cell.tenant);
+    Ok(Answer::Replied(Vec::new()))
 }
 
 /// Rule `delete.names`. The entry of a cell that is about to be created.

@@ -27,6 +27,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Long enough for the members to ask each other for blocks, batches and snapshots several times.
 const SETTLING: Duration = Duration::from_secs(3);
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// What a stranded replica tells its peers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -57,6 +58,8 @@ pub(crate) struct Stranded {
     reports: BTreeMap<NodeIndex, (Time, StrandedReport)>,
     report_at: Time,
     agreed_since: Option<Time>,
+    /// When to say that the members cannot skip, if that is still so.
+    warn_at: Option<Time>,
 }
 
 impl Stranded {
@@ -71,6 +74,7 @@ impl Stranded {
             reports: BTreeMap::new(),
             report_at: Time(0),
             agreed_since: None,
+            warn_at: None,
         }
     }
 
@@ -111,6 +115,13 @@ impl Stranded {
     /// Whether over f stranded members have been restored. Within the fault assumption that is never so.
     pub(crate) fn is_subnet_restored(&self, now: Time, subnet: &Subnet) -> bool {
         self.current(now).filter(|(_, it)| it.is_restored).count() > subnet.faults()
+    }
+
+    /// Whether it is time to tell the operator that a quorum is stranded, and that too few were restored to skip.
+    pub(crate) fn should_warn(&mut self, now: Time, subnet: &Subnet) -> bool {
+        let is_stuck = self.current(now).count() >= subnet.quorum() && !self.is_subnet_restored(now, subnet);
+        self.warn_at = is_stuck.then(|| self.warn_at.unwrap_or(now + WARN_EVERY));
+        self.warn_at.take_if(|at| now >= *at).is_some()
     }
 
     /// Whether the members have agreed for long enough that none of them can get past `tip`.
@@ -185,6 +196,23 @@ mod tests {
         assert!(skips(&[(5, Backup), (5, Backup), (5, Chain), (5, Chain)]));
         assert!(!skips(&[(5, Backup), (5, Chain), (5, Chain), (5, Chain)]));
         assert!(!skips(&[(5, Chain), (5, NotWaiting), (5, Chain), (5, Chain)]));
+    }
+
+    /// Bug 4804.
+    #[test]
+    fn members_that_cannot_skip_for_want_of_a_restore_say_so() {
+        let nowhere = |_| Addresses { peer: String::new(), api: String::new() };
+        let (network, _) = Network::deal([0; 32], SecretKey::from_seed([0; 32]).public(), 1, 4, nowhere);
+        for (members, is_restored, expected) in [(4, false, 2), (4, true, 0), (2, false, 0)] {
+            let mut stranded = Stranded::new(false, NodeSet::EMPTY, None);
+            let report =
+                StrandedReport { tip: tip(5), is_restored, gone: NodeSet::EMPTY, newest_final: None };
+            let warnings = (0..25).map(|second| Time(0) + Duration::from_secs(second)).filter(|&now| {
+                (0..members).for_each(|index| stranded.receive(now, NodeIndex(index), &report));
+                stranded.should_warn(now, &network.subnets[0])
+            });
+            assert_eq!(warnings.count(), expected);
+        }
     }
 
     #[test]

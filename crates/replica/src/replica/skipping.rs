@@ -44,6 +44,12 @@ impl Replica {
         if let Some(report) = self.stranded.report(now, self.me.index, tip) {
             self.out.broadcast(PeerMessage::Stranded(self.consensus.epoch(), Box::new(report)));
         }
+        if self.stranded.should_warn(now, self.directory.subnet()) {
+            tracing::error!(
+                "the members' data folders are older than the epoch in their key folders, and none has the blocks in between. If those \
+                 are lost, create the file `restored` in each. See \"If data folders have been copied\" in docs/operate/backups.md"
+            );
+        }
         if self.stranded.skipped_from.is_none() && self.stranded.may_skip(now, tip, self.directory.subnet()) {
             self.skip(now, tip);
         }

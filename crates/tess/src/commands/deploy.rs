@@ -111,6 +111,7 @@ pub(crate) async fn deploy(
         turn,
         allows_untried: args.untried,
     };
+    args.lost.mend_count(&session, &name).await?;
     match existing_cell(&session, &name, args).await? {
         Some(cell) => deployment.upgrade(cell, &args.upgrade, args.reach(), under_way).await,
         None => {

@@ -76,7 +76,7 @@ async fn lost_cells_get_their_numbers_back_in_any_order() {
     assert_eq!(again, north);
     site.forget_numbers();
     assert_eq!(site.probe("south --number 2"), south);
-    site.expect("deploy probe.wasm --name south --number 4", 1, "cannot change a cell");
+    site.expect("deploy probe.wasm --name south --number 4", 1, "cannot change its number");
     site.expect("deploy probe.wasm --name west --number 2", 3, "there is a cell 0.1.2 already");
 
     site.lose_cells();
@@ -115,6 +115,58 @@ async fn a_lost_cell_can_take_the_place_of_its_namesake() {
     delete(site.probe("north --number 2 --nth 1"));
 
     assert_eq!(Some(site.probe("north").number), CellName::Plain("north".into()).numbers(3).next());
+}
+
+/// Bug 4821. Deleting the cell would retire the number that its lost calls need.
+#[tokio::test]
+async fn a_cell_that_has_come_back_with_the_wrong_count_keeps_its_number() {
+    let site = Site::backed_up().await;
+    site.lose_cells();
+    let cell = site.probe("north --number 2");
+
+    assert_eq!(site.probe("north --number 2 --nth 2"), cell);
+
+    site.json("call north add 1");
+    site.expect("deploy probe.wasm --name north --number 2 --nth 3", 3, "has run messages");
+    site.json(&format!("delete {cell} --confirm {cell}"));
+    assert_eq!(Some(site.probe("north").number), CellName::Plain("north".into()).numbers(3).next());
+}
+
+/// Bug 4820. An order's number counts as the owner's word, and is picked when it is proposed.
+#[tokio::test]
+async fn an_order_that_is_proposed_before_realign_takes_no_lost_number() {
+    let site = Site::backed_up().await;
+    let lost = site.probe("north");
+    site.restore(&[0], "safe");
+    site.suffer(&[0], Fault::Start);
+    site.forget_heights();
+    site.forget_numbers();
+
+    site.expect("govern propose deploy probe.wasm --name annex", 0, "");
+
+    site.expect("realign 0", 0, "");
+    site.expect("govern sign order.json", 0, "");
+    site.expect("govern submit order.json", 0, "");
+    site.expect(&format!("read {lost} count"), 1, "there is no cell");
+    site.json("call annex add 1");
+}
+
+/// Bug 4825.
+#[tokio::test]
+async fn a_tenant_that_has_moved_gives_no_lost_number_to_another_cell() {
+    let site = Site::backed_up().await;
+    let lost = site.probe("north");
+    site.lose_cells();
+
+    site.json("export all.export");
+    let export = fs::read(site.path("all.export")).unwrap();
+    drop(site);
+    let site = Site::new(Options { nodes: 1, ..options() }).await;
+    site.expect(&format!("admit 1 --name test --owner {}", site.whoami()), 0, "");
+    fs::write(site.path("all.export"), export).unwrap();
+    site.json("import all.export");
+
+    assert_ne!(site.probe("annex"), lost);
 }
 
 /// The subnet cannot tell, until its operator does. The folder that deployed the lost cells can.

@@ -1,7 +1,7 @@
 //! Rule `restore.numbers`. Picks a new cell's number, so that a lost cell gets its own back, and no other cell gets it.
 //!
 //! In order: the number that the user gives, the one that this folder gave to the same cell on a lost chain, and a new one.
-//! New numbers count upwards until the subnet has been restored, and then come from the name.
+//! New numbers count upwards until the subnet has been restored or the tenant has moved, and then come from the name.
 
 use std::num::NonZeroU32;
 
@@ -25,7 +25,30 @@ pub(crate) struct Lost {
 }
 
 impl Lost {
-    /// A cell that exists keeps its number and its count.
+    /// Gives the lost cell's count to one that has come back with the right number. Deleting that would retire the number.
+    pub(super) async fn mend_count(self, session: &Session, name: &str) -> Result<()> {
+        let (Some(number), Some(nth)) = (self.number, self.nth) else { return Ok(()) };
+        let Some(cell) = session.find(name).await?.filter(|it| it.number == number.get()) else {
+            return Ok(());
+        };
+        let manager = session.manager(cell.subnet);
+        if let Some(entry) = manager.entry(cell.number).await?.filter(|it| it.nth != nth.get()) {
+            let create = Create {
+                number: cell.number,
+                name: Some(name.into()),
+                module: entry.module,
+                args: Vec::new(),
+            };
+            let (number, label) = (cell.number, label(&entry.name, nth.get()));
+            Choice { number, nth: Some(nth), needs_word: true, label }
+                .create(session, &manager, &create)
+                .await?;
+            session.output.remark(format!("Cell {cell} now counts as cell {nth} of the name `{name}`."));
+        }
+        Ok(())
+    }
+
+    /// A cell that exists keeps its number.
     pub(super) async fn require_same(self, session: &Session, name: &str, cell: CellId) -> Result<()> {
         let is_same = self.number.is_none_or(|it| it.get() == cell.number)
             && match self.nth {
@@ -37,8 +60,8 @@ impl Lost {
             };
         ensure!(
             is_same,
-            "`{name}` is cell {cell}, and --number and --nth cannot change a cell, so nothing was done. \
-             To put a lost cell in its place, delete it first, which drops its data, and then give both flags"
+            "`{name}` is cell {cell}, and a cell cannot change its number, so nothing was done. If that number is the lost cell's, \
+             give `tess deploy` both --number and --nth, and do not delete it. If not, delete it first, which drops its data"
         );
         Ok(())
     }
@@ -54,12 +77,18 @@ pub(crate) struct Choice {
     label: String,
 }
 
+fn label(name: &CellName, nth: u32) -> String {
+    format!("{}-{nth}", hex::encode(name.digest()))
+}
+
 pub(crate) async fn choose(session: &Session, manager: &Manager, name: &str, lost: Lost) -> Result<Choice> {
     let named = CellName::Plain(name.into());
     let (next_nth, is_restored) = (manager.next_nth(&named).await?, manager.has_been_restored().await?);
+    // An export does not say whether its network was restored, and its cells may hold a lost one's number.
+    let may_have_lost = is_restored || manager.lineage().await?.is_some();
     let nth = lost.nth.filter(|it| it.get() != next_nth);
     let count = nth.map_or(next_nth, NonZeroU32::get);
-    let label = format!("{}-{count}", hex::encode(named.digest()));
+    let label = label(&named, count);
     let notes = session.home.noted_numbers(manager.cell(0))?;
 
     let mut own = Vec::new();
@@ -78,7 +107,7 @@ pub(crate) async fn choose(session: &Session, manager: &Manager, name: &str, los
             // A note past the chain's last number shows that the subnet's disks have gone back, though it cannot tell.
             let is_unseen =
                 |next: &u32| !notes.iter().any(|(it, _)| (*next..FIRST_MEMBER_NUMBER).contains(it));
-            match if is_restored { None } else { manager.free_number().await?.filter(is_unseen) } {
+            match if may_have_lost { None } else { manager.free_number().await?.filter(is_unseen) } {
                 Some(next) => next,
                 None => {
                     let number = manager.number_of_name(&named, count).await?;
