@@ -20,6 +20,8 @@
 | The old release writes a checkpoint of all that it has executed | Best, but a checkpoint needs a certificate, which a log lacks for its last blocks. Nor would it help a released version |
 | **Read the old log's newest final block, and look for it in the new state** | Chosen. It is the check of `catch-up.same-chain`. The objection had been older formats of the log, but one that cannot be read simply keeps its files. Those of versions 17 to 19 can be |
 
+That alone failed the drill `changes`, whose next release has another form of log: a node that had only missed the upgrade raised the alert. So the older release now notes the block as it hands over.
+
 Until a state is as high as that block, the node reports to no skip, and a folder with its mark refuses to be `restored`. The operator then gives the calls up with an empty folder, or keeps them by new steps of repairs.md.
 We first meant to treat such a node as empty (`start.joining`). With f liars at an upgrade, over f honest nodes can be left behind, and could then never join.
 

@@ -37,7 +37,7 @@ pub(crate) enum Ended {
     /// See [`Effect::SetAside`].
     ToSetAside,
     /// See [`Effect::Switch`].
-    ToSwitch(u16),
+    ToSwitch(u16, bool),
 }
 
 /// All that belongs to the replica's thread.
@@ -185,7 +185,7 @@ impl Shell {
                 Effect::Work(job) => self.workers.assign(job),
                 Effect::Directory(network, changes) => self.links.follow(network, changes),
                 Effect::Halt(reason) => bail!("the replica has stopped: {reason}"),
-                Effect::Switch(version) => return Ok(Some(Ended::ToSwitch(version))),
+                Effect::Switch(version, is_behind) => return Ok(Some(Ended::ToSwitch(version, is_behind))),
                 Effect::SetAside => return Ok(Some(Ended::ToSetAside)),
                 Effect::Restart => return Ok(Some(Ended::ToRestart)),
             }

@@ -224,7 +224,7 @@ impl Bench {
                         has_worked = true;
                     }
                     Effect::Halt(why) => panic!("node {node} halted: {why}"),
-                    Effect::Directory(..) | Effect::Switch(_) => {
+                    Effect::Directory(..) | Effect::Switch(..) => {
                         panic!("node {node} changes its epoch without an order")
                     }
                     Effect::SetAside => panic!("node {node} doubts its peers' chain"),

@@ -36,7 +36,7 @@ impl Tamper for Corrupt {
             Effect::Respond(connection, response) => self.response(*connection, response),
             Effect::Work(_)
             | Effect::Directory(..)
-            | Effect::Switch(_)
+            | Effect::Switch(..)
             | Effect::Notice(_)
             | Effect::Halt(_)
             | Effect::SetAside

@@ -341,7 +341,9 @@ impl Sim {
             // Whoever has made its reads fail starts it again.
             Effect::Restart => self.kill([number]),
             Effect::SetAside => panic!("restart: node {number} doubts that its peers' chain has its blocks"),
-            Effect::Switch(version) => panic!("restart: node {number} has no release of version {version}"),
+            Effect::Switch(version, _) => {
+                panic!("restart: node {number} has no release of version {version}")
+            }
             Effect::Halt(why) => {
                 assert!(
                     node.disk_fails || node.halts.is_some(),

@@ -2,7 +2,8 @@
 //!
 //! A node that has not reached the last block of its version switches all the same, and cannot ask its peers of the new version
 //! whether their chain has its log's blocks. So its shell keeps the old files, and the replica notes the log's newest final block.
-//! The files are needless once the node has a state whose chain has that block. If the log cannot be read, they stay.
+//! The files are needless once the node has a state whose chain has that block. The older release notes it too, from version 20 on,
+//! since a log may change its form. If that block is not known, they stay.
 //!
 //! Until it has a state that is as high, the node agrees to no skip, and a copy of its folder cannot be marked as restored. Either
 //! would begin a chain without those blocks.
@@ -19,6 +20,7 @@ use tess_protocol::{
 use crate::job::Entry;
 use crate::recovery::founding::{is_from_backup, remove};
 use crate::recovery::stranded::newest_final;
+use crate::recovery::upgrade::handed_to;
 
 /// It holds the newest final block of the discarded log, or nothing if that is not known.
 pub const LEFT_BEHIND: &str = "left-behind";
@@ -37,15 +39,17 @@ impl LeftBehind {
     /// To be called before the log that leads on from the `checkpointed` block is discarded. The subnet has so many `nodes`.
     pub(crate) fn mark(disk: &Arc<dyn Disk>, checkpointed: &Block, nodes: usize) -> io::Result<()> {
         let is_last = matches!(checkpointed.end, EpochEnd::Last(next) if next.version == PROTOCOL_VERSION);
-        let newest = if is_last { Some(checkpointed.clone()) } else { newest_logged(disk, nodes) };
+        let newest = if is_last {
+            Some(checkpointed.clone())
+        } else {
+            read_block(&**disk, &handed_to(PROTOCOL_VERSION)).or_else(|| newest_logged(disk, nodes))
+        };
         remove(&**disk, &[LEFT_BEHIND, LOST_NOTHING])?;
         if newest.as_ref().is_some_and(|it| it.height <= checkpointed.height) {
             disk.open(LOST_NOTHING)?;
         } else if !is_from_backup(&disk.list()?) {
             // A restored disk holds only a copy, so nothing need wait for it.
-            let file = disk.open(LEFT_BEHIND)?;
-            file.write_at(0, &newest.as_ref().map(encode).unwrap_or_default())?;
-            file.sync()?;
+            write_block(&**disk, LEFT_BEHIND, newest.as_ref())?;
         }
         Ok(())
     }
@@ -54,10 +58,7 @@ impl LeftBehind {
         if !disk.list()?.iter().any(|name| name == LEFT_BEHIND) {
             return Ok(None);
         }
-        let file = disk.open(LEFT_BEHIND)?;
-        let mut bytes = vec![0; usize::try_from(file.size()?).map_err(io::Error::other)?];
-        let newest = file.read_at(0, &mut bytes).ok().and_then(|()| decode(&bytes).ok());
-        Ok(Some(Self { newest, warn_at: None }))
+        Ok(Some(Self { newest: read_block(disk, LEFT_BEHIND), warn_at: None }))
     }
 
     /// Whether the chain of the state at this `block` is shown to have all that was discarded. `None` if only a later one can tell.
@@ -82,6 +83,26 @@ impl LeftBehind {
             );
         }
     }
+}
+
+/// To be called once a disk that is left behind has been handed to that `version`. The subnet has so many `nodes`.
+pub fn note_newest_block(disk: Arc<dyn Disk>, version: u16, nodes: usize) -> io::Result<()> {
+    write_block(&*disk, &handed_to(version), newest_logged(&disk, nodes).as_ref())
+}
+
+fn write_block(disk: &dyn Disk, name: &str, block: Option<&Block>) -> io::Result<()> {
+    let file = disk.open(name)?;
+    file.truncate(0)?;
+    file.write_at(0, &block.map(encode).unwrap_or_default())?;
+    file.sync()
+}
+
+/// A block that cannot be read is one that is not known, which keeps the old files.
+fn read_block(disk: &dyn Disk, name: &str) -> Option<Block> {
+    let file = disk.open(name).ok()?;
+    let mut bytes = vec![0; usize::try_from(file.size().ok()?).ok()?];
+    file.read_at(0, &mut bytes).ok()?;
+    decode(&bytes).ok()
 }
 
 /// The default block if the log has none. `None` if it is damaged, or of a form that this release cannot read.

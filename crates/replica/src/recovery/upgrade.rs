@@ -245,7 +245,7 @@ fn stated_version(disk: &dyn Disk, names: &[String]) -> io::Result<Option<u64>> 
     })
 }
 
-fn handed_to(version: u16) -> String {
+pub(crate) fn handed_to(version: u16) -> String {
     format!("{HANDED_PREFIX}{version}")
 }
 

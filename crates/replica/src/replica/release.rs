@@ -70,7 +70,7 @@ impl Replica {
             && self.store.executed_height() < last
             && self.flow.starved_for(now, &self.store) >= STUCK_AFTER;
         if is_staged && (self.retention.durable() >= last || is_left_behind) {
-            self.out.switch(version);
+            self.out.switch(version, self.retention.durable() < last);
         }
     }
 

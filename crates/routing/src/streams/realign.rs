@@ -8,6 +8,8 @@
 //! `answer_realign` has the peer write that in its state, with its head and its position in each run. The
 //! next `realign` for that peer uses the question up, and must bring a certified proof of its answer.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tess_crypto::threshold::Verifier;
 use tess_protocol::restore::NEEDS_BACKUP_HEIGHT;
@@ -33,10 +35,36 @@ pub struct RealignQuestion {
 struct RealignAnswer {
     question: RealignQuestion,
     /// The answering subnet's.
+    #[borsh(serialize_with = "write_head", deserialize_with = "read_head")]
     head: StreamHead,
     /// For each run of the question.
     progress: Vec<Progress>,
     gaps: TimeGaps,
+}
+
+/// Subnets of different versions realign with each other, so an answer has only the fields that a head had in version 19.
+fn write_head(head: &StreamHead, to: &mut impl io::Write) -> io::Result<()> {
+    let counts = [head.sent, head.acknowledged, head.received];
+    let stamps = [head.sent_stamp, head.received_stamp, head.acknowledged_stamp];
+    (counts, stamps, head.outage, head.peers_outage, head.realigned_at).serialize(to)
+}
+
+fn read_head(from: &mut impl io::Read) -> io::Result<StreamHead> {
+    let (counts, stamps, outage, peers_outage, realigned_at): ([u64; 3], [Stamp; 3], _, _, _) =
+        BorshDeserialize::deserialize_reader(from)?;
+    let ([sent, acknowledged, received], [sent_stamp, received_stamp, acknowledged_stamp]) = (counts, stamps);
+    Ok(StreamHead {
+        sent,
+        acknowledged,
+        received,
+        sent_stamp,
+        received_stamp,
+        acknowledged_stamp,
+        outage,
+        peers_outage,
+        realigned_at,
+        delegation: None,
+    })
 }
 
 impl RealignAnswer {
@@ -219,5 +247,25 @@ impl BlockContext {
         }
         (head.sent, head.acknowledged) = (moved(head.sent), theirs.received);
         head.acknowledged_stamp = theirs.received_stamp;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tess_protocol::encode;
+
+    use super::*;
+
+    /// Bug 4803.
+    #[test]
+    fn an_answer_has_the_bytes_that_it_had_in_version_19() {
+        let question = RealignQuestion { challenge: Stamp(7), runs: Vec::new() };
+        let head = ([1u64, 2, 3, 4, 5, 6], None::<u64>, Some(8u64), Time(9));
+        let older = encode(&(&question, head, Vec::<Progress>::new(), TimeGaps::default()));
+
+        let answer: RealignAnswer = decode(&older).unwrap();
+
+        assert_eq!((answer.head.received, answer.head.realigned_at), (3, Time(9)));
+        assert_eq!(encode(&answer), older);
     }
 }
