@@ -1755,3 +1755,32 @@ Each fix was switched off in turn, in one build.
 | A used permit is known | **None.** Since founders wait for a governor, `a_permit_that_is_put_back_founds_nothing_even_if_no_member_has_its_data` passed without it. It now also demands that `tess found` refuses that permit |
 
 The tests of bugs 756, 4640 and 4646 failed without their fixes too.
+
+## A second reader of version 20's changes
+
+A reader who wrote none of them went through every test, helper and simulator check that changed between 3edafb86 and a490eb24, and ran none. That includes the sections above, from "Beside bug 4720" on. No drill changed. These cover less than before.
+
+| Test | What is missing |
+|---|---|
+| The four stories of splits, the split on processes, and `five_nodes_that_miscompute…` | That the subnet goes on without disowned headers, which the fix of bug 700 gives up. The stories also get 10 s more, and disown without the log line that the manual demands. The last counts repairs only for 3 s |
+| The seeds, ordeals and unscripted trials | Their operator does more than the manual allows. It acts beside running liars, without that log line, and on a node that has miscomputed at any earlier time. Nothing bounds its probe, so they would excuse a broken `headers.compared`, which only the stories check |
+| `a_hold_keeps_to_its_counts` | Its workload changed after it failed. The bounds are the same and the longer run measures better, but the old run is over its bound |
+| The two `an_open_call_does_not_run…` | No cell takes the lost number now, so they do not test what their names say, and the check of `south` cannot fail. The bridge's guard is deleted. After a wrong `--number`, or snapshots that nobody notices, an open call can run in another cell |
+| `lost_calls_go_to_a_new_cell_without_a_name…` | Its 502 is now for a missing cell. Plain `resend` no longer refuses a cell without a name that was created again |
+| `an_entry_whose_acknowledgement…` | Any one of the 24 entries may go without a second post, and not only one whose acknowledgement was open |
+| Two passing tests in `lost_epochs.rs` | Calls crossed between the subnets unaided, and now only after `realign` |
+| `the_governors_can_give_up…` | It has 10 s more before its first command |
+| `restore-notice.test.ts` | The page that is not told no longer meets an old fork only at its second block |
+| The storefront's `becomes` | That a recovered account's number is visible. Its tests pass if it stays hidden |
+
+The others are as strict. So are the changes that this page did not list: those of `upgrade_storage.rs`, `lost_orders.rs`, the event cell's tests, the simulator's `govern` and `miscompute_at`, and the moved tests of the server's table.
+
+### The last fix of bug 700
+
+These verdicts come from reading alone.
+
+- **The rule is sound.** Of 2f + 1 deniers, f + 1 are truthful, and a withheld share is never logged below a height that its node has denied. No way was found for f liars to reverse a saved reply without the operator.
+- **The manual can still lead to one.** In the story of `a_liar_frees_no_node_that_replays_wrongly`, both bound nodes log `unless a peer lies`. On that line, "A replay that differs" skips the return to the old build, which loses nothing, and leads to disowning. Only the operator's belief that nobody lies is then left. The old build should be tried first.
+- **No lasting stop was found** from f liars alone, from a restart in a bare quorum, or from a bit that flips in a quorum that is bare already.
+- **f liars and one flipped bit can now stop a subnet for good.** They repeat the wrong header, or only look sound until it is signed, and then neither sign nor deny. The manual warns against its only way out while a node is hostile. No test shows this, since `Echo` denies truthfully, and the known issues do not name it.
+- **The window is wider than "just as f others stop" suggests.** With three of 13 long down, a node is still spare. One more that stops at the flipped bit leaves it bound.
