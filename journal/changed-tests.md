@@ -1758,7 +1758,7 @@ The tests of bugs 756, 4640 and 4646 failed without their fixes too.
 
 ## A second reader of version 20's changes
 
-A reader who wrote none of them went through every test, helper and simulator check that changed between 3edafb86 and a490eb24, and ran none. That includes the sections above, from "Beside bug 4720" on. No drill changed. These cover less than before.
+A reader who wrote none of them went through every test, helper and simulator check that changed between 3edafb86 and 275c6e21, and ran none. That includes the sections above, from "Beside bug 4720" on. No drill changed. These cover less than before.
 
 | Test | What is missing |
 |---|---|
@@ -1779,7 +1779,7 @@ The others are as strict. So are the changes that this page did not list: those 
 
 These verdicts come from reading alone.
 
-- **The rule is sound.** Of 2f + 1 deniers, f + 1 are truthful, and a withheld share is never logged below a height that its node has denied. No way was found for f liars to reverse a saved reply without the operator.
+- **The rule is sound.** Of 2f + 1 deniers, f + 1 are truthful, and a node never logs a withheld share for a header that it has denied. No way was found for f liars to reverse a saved reply without the operator.
 - **The manual can still lead to one.** In the story of `a_liar_frees_no_node_that_replays_wrongly`, both bound nodes log `unless a peer lies`. On that line, "A replay that differs" skips the return to the old build, which loses nothing, and leads to disowning. Only the operator's belief that nobody lies is then left. The old build should be tried first.
 - **No lasting stop was found** from f liars alone, from a restart in a bare quorum, or from a bit that flips in a quorum that is bare already.
 - **f liars and one flipped bit can now stop a subnet for good.** They repeat the wrong header, or only look sound until it is signed, and then neither sign nor deny. The manual warns against its only way out while a node is hostile. No test shows this, since `Echo` denies truthfully, and the known issues do not name it.
