@@ -13,17 +13,20 @@ A command that exits with 0 must have done its job, and one that was killed must
 
 | Command | Steps | What must hold after the kill, besides that a second run succeeds |
 |---|---|---|
-| `backup`, first | STEPS_FIRST | It does not verify, or has the saved call |
-| `backup`, refresh, killed twice | STEPS_REFRESH | It verifies, and is no older than before |
-| `backup`, refresh of a damaged manifest or segment | STEPS_DAMAGED | It never passes for an earlier backup |
+| `backup`, first | 47 | It does not verify, or has the saved call |
+| `backup`, refresh, killed twice | 47 | It verifies, and is no older than before |
+| `backup`, refresh of a damaged manifest or segment | 53; 33 | It never passes for an earlier backup |
+| `backup`, refresh of 38 MB | every third of 132 | It verifies, and is no older than before |
 | `verify` | 31 | The backup's bytes are unchanged |
 | `restore` | 30 | After the second run the node starts, and has the counter |
 | `export` | 25 | The file is absent or whole |
-| `import` | STEPS_IMPORT | After the second run the digest is the same, and members answer |
+| `import` | 27 | After the second run the digest is the same, and members answer |
 | `admit` | 18 | After the second run both subnets take a deploy |
 | `family` | 15 | After the second run both copies have the same lists |
-| `deploy --all` | STEPS_DEPLOY | After the second run all cells, and a new member, have the module |
+| `deploy --all` | 24 | After the second run all cells, and a new member, have the module |
 
-It found no bug. The counts vary a little from run to run.
+It found no bug. The counts vary a little from run to run. They were taken before writes of 64 KiB or more ceased to be steps, but for that of 38 MB.
 
-**What it does not show.** The states are small, so no download spills and no upgrade copies a map. A kill is no power cut, so a missing sync goes unnoticed. A call that shares its frame with an earlier read is not a step. Two runs at once have tests of their own only for some commands.
+**A first version was too weak.** With only small states, version 17's program passed the first backup and the refresh, though it has [bug 4061](bugs/bug-4061-an-interrupted-refresh-spoilt-later-ones.md). That needs a download which saves its progress. Version 17 fails the refresh of 38 MB, which was added for that reason.
+
+**What it does not show.** No upgrade copies a map, and only one backup is large. A kill is no power cut, so a missing sync goes unnoticed. A call that shares its frame with an earlier read is not a step. Two runs at once have tests of their own only for some commands.

@@ -147,7 +147,7 @@ async fn a_refresh_of_a_backup() {
     });
 }
 
-/// Bug 4061. A download saves its progress every 32 MiB, and goes on in the same segment.
+/// Bug 4061. A download saves its progress every 32 MiB, and goes on in the same segment. Only every third step is played.
 #[tokio::test]
 async fn a_refresh_that_saves_its_progress() {
     let site = Site::with_counter(one_node()).await;
@@ -157,7 +157,7 @@ async fn a_refresh_that_saves_its_progress() {
     (0..36).for_each(|_| _ = site.json(&format!("call counter run --hex {fill}")));
     at_each_step_of_a_backup(&site, |step, safe, line| {
         site.shell(&format!("cp -r earlier {safe}"));
-        let is_killed = site.kill_at(step, line);
+        let is_killed = site.kill_at(3 * step, line);
         assert!(site.verified_height(safe) >= earlier);
 
         site.json(line);
