@@ -4,6 +4,9 @@
 //! that has executed the activation, and has both, says so each second. A node neither makes a last block, nor is among the first f + 1
 //! to vote for one, until it has lately heard that for n - f seats. A seat that changes hands counts, since its newcomer cannot be asked.
 //! Meanwhile the subnet goes on in its epoch.
+//!
+//! A member that replays or trails may have yet to come upon a cancellation (`epoch.called-off`). So before each word it executes all
+//! that was final when it found the shares.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +38,8 @@ struct Activated {
     height: Height,
     /// When to look for the shares again. It is never while the key store is looking.
     look_at: Time,
+    /// Once the shares have been found, the height to execute before saying so.
+    say_after: Option<Height>,
     warn_at: Time,
 }
 
@@ -52,6 +57,7 @@ impl Replica {
                 subnet,
                 height: block.height,
                 look_at: now,
+                say_after: None,
                 warn_at: now + WARN_EVERY,
             });
         }
@@ -64,10 +70,11 @@ impl Replica {
 
     /// To be called before consensus is polled. It needs no timer of its own, since a member is polled for each heartbeat.
     pub(super) fn review_readiness(&mut self, now: Time) {
+        self.say_ready(now);
         let Readiness { activated, words } = &mut self.readiness;
         // A replay comes upon the activations of epochs that have begun.
         activated.take_if(|it| it.next.epoch <= self.consensus.epoch());
-        let Some(Activated { next, subnet, height, look_at, warn_at }) = activated else {
+        let Some(Activated { next, subnet, height, look_at, warn_at, .. }) = activated else {
             return self.consensus.set_next_epoch(None, false);
         };
         let (present, next) = (self.consensus.signer().committee().subnet(), *next);
@@ -98,9 +105,20 @@ impl Replica {
         activated.look_at = now + SAY_EVERY;
         let prepared = &self.release.prepared;
         let has_release = next.version <= PROTOCOL_VERSION || prepared.versions.contains(&next.version);
-        if has_shares && has_release && !prepared.cannot_keep_epochs {
-            self.on_ready(now, self.me.index, next.config);
-            self.out.broadcast(PeerMessage::Ready(next.config));
+        let is_ready = has_shares && has_release && !prepared.cannot_keep_epochs;
+        // The height stays until it is reached, or a member that always trails would never speak.
+        activated.say_after = is_ready.then(|| activated.say_after.unwrap_or(self.consensus.finalized()));
+    }
+
+    fn say_ready(&mut self, now: Time) {
+        let executed = self.store.executed_height();
+        if let Some(Activated { next, say_after, .. }) = &mut self.readiness.activated
+            && next.epoch > self.consensus.epoch()
+            && say_after.take_if(|height| *height <= executed).is_some()
+        {
+            let config = next.config;
+            self.on_ready(now, self.me.index, config);
+            self.out.broadcast(PeerMessage::Ready(config));
         }
     }
 

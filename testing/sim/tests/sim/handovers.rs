@@ -437,3 +437,31 @@ fn an_activation_waits_for_the_members_shares_while_the_subnet_serves_and_can_be
         assert_eq!((add(&mut sim, cell, 1), sim.known_epoch(0, 0)), (2, Epoch((!is_called_off).into())));
     }
 }
+
+/// Bug 4802. The shares come back only after the cancellation, and the nodes replay slowly from a checkpoint before it.
+#[test]
+fn an_activation_that_was_called_off_does_not_begin_while_the_nodes_replay() {
+    for (seed, waited) in (0..).zip([70, 80, 90]) {
+        let mut sim = Sim::new(Setup { seed, nodes: 4, real_signatures: false, ..Setup::default() });
+        let cell = sim.install_probe(0, 1);
+        let without = sim.safe_copies();
+        sim.begin_handover(0, Some(&[]));
+        let with = sim.safe_copies();
+        sim.kill(0..2);
+        sim.put_back(0..2, &without);
+        sim.start(0..2);
+        sim.run_for(waited * SECOND);
+        (1..=20).for_each(|count| assert_eq!(add(&mut sim, cell, 1), count));
+        sim.call_off_handover(0);
+
+        sim.kill(0..4);
+        sim.put_back(0..2, &with);
+        sim.slow(0..4, WorkerKind::State, SECOND / 2);
+        sim.start(0..4);
+        sim.run_for(10 * SECOND);
+        sim.heal(0..4);
+        sim.run_for(20 * SECOND);
+
+        assert_eq!((add(&mut sim, cell, 1), sim.known_epoch(0, 0)), (21, Epoch::FIRST), "seed {seed}");
+    }
+}
