@@ -85,7 +85,7 @@ impl Net {
         }
     }
 
-    fn addition(&self, subnet: u16) -> Action {
+    pub(crate) fn addition(&self, subnet: u16) -> Action {
         let (network, membership) =
             (self.network.id, Membership::of(&self.network.subnets[usize::from(subnet)]));
         let mut it = Resharing {
@@ -99,12 +99,12 @@ impl Net {
         Action::AddSubnet(it.into())
     }
 
-    fn genesis(&mut self, of: u16, from: u16) -> Join {
+    pub(crate) fn genesis(&mut self, of: u16, from: u16) -> Join {
         let genesis = self.prove(from, [SubnetGenesis::key(SubnetId(of))]);
         Join { genesis, added: Join::added_up_to(SubnetId(of), &self.network) }
     }
 
-    fn as_anyone(&mut self, subnet: u16, method: &str, args: &impl borsh::BorshSerialize) -> bool {
+    pub(crate) fn as_anyone(&mut self, subnet: u16, method: &str, args: &impl borsh::BorshSerialize) -> bool {
         self.verdict_for_anyone(subnet, method, args) == Some(replied(&()))
     }
 

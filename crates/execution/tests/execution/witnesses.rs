@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use tess_protocol::directory::{Action, ORDER, Order, Ownership, SignedOrder, Task};
+use tess_protocol::introduction::JOIN;
 use tess_protocol::manager::{SET_PASS_POLICY, SUSPEND, Suspend, Width};
 use tess_protocol::restore::AWAITS_REALIGN;
 use tess_protocol::{Failure, Fork, SubnetId, Verdict, encode, keys};
+use tess_routing::StreamHead;
 
 use crate::families::{create, family, set_everywhere};
 use crate::governors::{hand_over, signed};
@@ -227,4 +229,46 @@ fn a_peers_word_on_the_governors_ends_an_hour_after_it_was_last_heard() {
     net.wait(3600);
 
     assert!(net.grants(OWNER, manager(0, GOVERNORS), ORDER, &order));
+}
+
+/// Bug 4801. Version 19's heads name no delegate, and nothing crosses between the subnets after the upgrade.
+#[test]
+fn a_peer_names_the_delegate_though_the_governors_handed_over_under_version_19() {
+    let mut net = Net::of(2);
+    let rows = backup(&mut net, 0);
+    let handover = signed(&next_order(&net, hand_over(1, &[BOB], Some(BOB))), &[OWNER, BOB]);
+    assert!((0..2).all(|subnet| net.grants(OWNER, manager(subnet, GOVERNORS), ORDER, &handover)));
+    net.settle();
+    let (mut upgraded, old_head) = (backup(&mut net, 1), StreamHead { delegation: None, ..net.head(1, 0) });
+    let (_, row) = upgraded.iter_mut().find(|(_, row)| *row == encode(&net.head(1, 0))).unwrap();
+    *row = encode(&old_head);
+    row.pop();
+    restore(&mut net, 1, &upgraded);
+    net.block(1);
+
+    restore_all_nodes(&mut net, 0, &rows);
+
+    let theft = signed(&next_order(&net, hand_over(1, &[ALICE], Some(ALICE))), &[OWNER, ALICE]);
+    assert!(!net.grants(OWNER, manager(0, GOVERNORS), ORDER, &theft), "bug 4801");
+    assert!(net.grants(BOB, manager(0, GOVERNORS), ORDER, &handover));
+}
+
+/// Subnet 0 goes back to when it was alone, and the subnet that was added since serves throughout.
+#[test]
+#[should_panic(expected = "bug 4800")]
+fn a_subnet_that_goes_back_to_before_its_only_peer_was_added_takes_no_order_of_retired_governors() {
+    let mut net = Net::without_tenants(2, 1, 1);
+    net.round();
+    let rows = backup(&mut net, 0);
+    net.enact(GOVERNORS, net.addition(1), &[]);
+    let join = net.genesis(1, 0);
+    assert!(net.as_anyone(1, JOIN, &join));
+    net.enact(GOVERNORS, hand_over(1, &[BOB], Some(BOB)), &[BOB]);
+    net.settle();
+
+    restore_all_nodes(&mut net, 0, &rows);
+    net.wait(15);
+
+    let theft = signed(&next_order(&net, hand_over(1, &[ALICE], Some(ALICE))), &[OWNER, ALICE]);
+    assert!(!net.grants(OWNER, manager(0, GOVERNORS), ORDER, &theft), "bug 4800");
 }

@@ -39,6 +39,18 @@ impl Router {
 }
 
 impl BlockContext {
+    /// Has the block write each head that does not name the present delegate, as none of version 19 does. A restored peer is out of
+    /// line, so nothing that it sends would.
+    pub(crate) fn renew_outdated_heads(&mut self) {
+        if self.router.streams.is_empty() {
+            return;
+        }
+        let delegation = self.router.delegation(&mut self.state);
+        for (peer, _) in self.router.streams.iter().filter(|(_, head)| head.delegation != delegation) {
+            self.streams.outboxes.entry(*peer).or_default();
+        }
+    }
+
     /// Takes what a peer's head says.
     pub(crate) fn hear_delegation(&mut self, theirs: Delegation) {
         let (router, state) = (&self.router, &mut self.state);

@@ -176,6 +176,7 @@ impl BlockContext {
     pub(crate) fn close_streams(&mut self) {
         self.drain_lanes();
         self.begin_owed_slices();
+        self.renew_outdated_heads();
         self.save_open_calls();
         if self.streams.outboxes.is_empty() {
             return;

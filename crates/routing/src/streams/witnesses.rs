@@ -95,11 +95,6 @@ impl BlockContext {
                 self.router.counters.witnesses.asked.remove(&peer);
             } else if self.router.is_in_trouble(peer) {
                 self.router.counters.witnesses.untold.insert(peer);
-                // Rule `restore.governors`. If the peer comes back restored, it reads the head and acknowledges nothing.
-                let delegation = self.router.delegation(&mut self.state);
-                if self.router.streams.get(&peer).is_some_and(|head| head.delegation != delegation) {
-                    self.streams.outboxes.entry(peer).or_default();
-                }
             } else {
                 self.streams.outboxes.entry(peer).or_default().begin_slice();
             }
