@@ -33,6 +33,8 @@ The last choice trusts the present delegate not to submit an order of k retired 
 
 - A subnet whose every round is a pause asked anew in each block, and never heard an answer in time. It now asks once for each suspicion.
 - A peer that is in trouble gets no slices, so its head named the old delegate when it came back restored. The head is now written without one.
+- So did a head from version 19 ([4801](bugs/bug-4801-an-old-head-named-no-delegate.md)). Each block now writes any head that is outdated.
+- A peer that was added after the backup is no witness ([4800](bugs/bug-4800-a-subnet-that-forgot-its-only-peer.md), open).
 - The tests of execution share one clock, so among 76 subnets each block came after a pause of 7.6 s.
 
 ## The cost

@@ -853,6 +853,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4646 | [copies of different ages hid a restore](bug-4646-copies-of-different-ages-hid-a-restore.md) |
 | 4520 | [an upgrade discarded the log of a lost chain's disk](bug-4520-an-upgrade-discarded-a-lost-log.md) |
 | 4641 to 4645, 4647 | [what became of a log that an upgrade had discarded](bug-4642-an-upgrade-discarded-a-survivors-calls.md) |
+| 4800 | [a subnet that has forgotten its only peer obeys retired governors](bug-4800-a-subnet-that-forgot-its-only-peer.md) (open) |
+| 4801 | [a head from version 19 named no delegate](bug-4801-an-old-head-named-no-delegate.md) |
+| 4802 | [a change that was called off began in a replay](bug-4802-a-called-off-change-began-in-a-replay.md) |
 | 4803 | [subnets of versions 19 and 20 could not realign](bug-4803-two-versions-could-not-realign.md) |
 | 4804, 4805 | [two waits that named no way out](bug-4804-two-waits-that-named-no-way-out.md) |
 | 4820, 4821, 4825 | [three ways past the rule for lost numbers](bug-4820-lost-numbers-by-orders-counts-and-moves.md) |
