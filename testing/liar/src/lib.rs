@@ -115,6 +115,11 @@ impl<C> Liar<C> {
         }
     }
 
+    /// The core whose messages it tampers with.
+    pub fn inner(&self) -> &C {
+        &self.core
+    }
+
     pub fn lie(&mut self, lie: Option<Lie>) {
         if self.tamper.as_ref().map(|(current, _)| *current) == lie {
             return;

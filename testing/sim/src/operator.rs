@@ -18,14 +18,14 @@ pub(crate) struct Operator {
 }
 
 impl Operator {
-    /// Only for a node that was made to miscompute, in a subnet with others that stay broken. No limit on the recovery is extended.
+    /// Only for a node that was made to miscompute and has logged the line that the manual demands, in a subnet with others that stay
+    /// broken. No limit on the recovery is extended.
     pub(crate) fn free_bound_nodes(&mut self, sim: &mut Sim, healed: &[usize]) {
         for &number in healed {
             let node = &sim.nodes[number];
             let is_bare = members(sim, node.identity.node.subnet.0).any(|other| !healed.contains(&other));
-            let is_bound =
-                || sim.status(number).and_then(|it| it.metric("tess_replay_contradicted")) == Some(1);
-            if !(node.has_miscomputed && is_bare && is_bound()) {
+            let is_bound = node.process.as_ref().is_some_and(|it| it.core.inner().is_bound_despite_denials());
+            if !(node.has_miscomputed && is_bare && is_bound) {
                 self.bound_since.remove(&number);
             } else if sim.now().since(*self.bound_since.entry(number).or_insert(sim.now())) >= BOUND_FOR {
                 tracing::info!(now = ?sim.elapsed(), number, "the operator disowns a node's headers");

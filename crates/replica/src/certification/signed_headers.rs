@@ -104,6 +104,11 @@ impl SignedHeaders {
         !self.contradicted.is_empty()
     }
 
+    /// Whether it is bound, and has logged that over f peers deny its headers.
+    pub(crate) fn is_bound_despite_denials(&self) -> bool {
+        self.is_contradicted() && self.has_told_of_denials
+    }
+
     /// The header that execution must come to at this height, if one is known.
     pub(crate) fn binding_at(&self, height: Height) -> Option<Header> {
         let certified = self.certificate.map(|it| it.header).filter(|header| header.height == height);
@@ -190,8 +195,8 @@ impl SignedHeaders {
         if denials > self.faults && !std::mem::replace(&mut self.has_told_of_denials, true) {
             tracing::warn!(
                 denials, needed = 2 * self.faults + 1, last_signed = %self.last_signed(),
-                "unless a peer lies, the headers that this replica contradicts were never certified. If it stays bound, \
-                 start the nodes that are down, or see ReplayContradicted in docs/operate/alerts.md"
+                "unless a peer lies, the headers that this replica contradicts were never certified. But one may lie, so \
+                 disown nothing yet: follow ReplayContradicted in docs/operate/alerts.md from its first step"
             );
         }
     }
