@@ -8,7 +8,7 @@ use std::time::Duration;
 use tess_consensus::Message;
 use tess_disk::Disk;
 use tess_protocol::api::Phase;
-use tess_protocol::{CellId, Height, NodeSet, decode, encode};
+use tess_protocol::{CellId, Height, NodeIndex, NodeSet, decode, encode};
 use tess_replica::{PeerMessage, TestLimits};
 use tess_sim::{LinkModel, Setup, Sim, WorkerKind};
 
@@ -457,6 +457,22 @@ fn the_batches_of_a_download_over_a_thin_link_wait_on_the_disk() {
         ROWS,
         Setup { memory_budget_bytes: 256 << 20, ..four_nodes() },
     ));
+}
+
+/// Bug 4702. Early in its download, the node hears nothing of consensus for 12 s, as a thin link can bring about.
+#[test]
+#[should_panic(expected = "bytes of batches")]
+fn they_do_so_though_the_node_is_late_to_see_them_finalized() {
+    let mut churn = Churn::with_links_of(16, ROWS, Setup { memory_budget_bytes: 256 << 20, ..four_nodes() });
+    let mut first_piece_at = None;
+    churn.sim.meddle(move |sending| match sending.message {
+        PeerMessage::Piece(_) => _ = first_piece_at.get_or_insert(sending.at),
+        PeerMessage::Consensus(..) if first_piece_at.is_some_and(|at| sending.at.since(at) < 12 * SECOND) => {
+            sending.to = sending.to.without(NodeIndex(3))
+        }
+        _ => {}
+    });
+    downloads_beside_large_calls(churn);
 }
 
 /// A wiped node fetches the state, and meanwhile the subnet takes 320 KB of calls a second. Once it is cut off for long
