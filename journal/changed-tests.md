@@ -1784,3 +1784,20 @@ These verdicts come from reading alone.
 - **No lasting stop was found** from f liars alone, from a restart in a bare quorum, or from a bit that flips in a quorum that is bare already.
 - **f liars and one flipped bit can now stop a subnet for good.** They repeat the wrong header, or only look sound until it is signed, and then neither sign nor deny. The manual warns against its only way out while a node is hostile. No test shows this, since `Echo` denies truthfully, and the known issues do not name it.
 - **The window is wider than "just as f others stop" suggests.** With three of 13 long down, a node is still spare. One more that stops at the flipped bit leaves it bound.
+
+## After that reading
+
+**`a_hold_keeps_to_its_counts`: the sample is the cause, so its old form stays out.** That form still fails, with a p99 of 9.53 trips for a bound of 9.5. It was played with other seeds, in one build that could switch `headers.compared` off. Nothing else in the fix touches a subnet without wrong states.
+
+| p99 in trips | Without the comparison | With it |
+|---|---|---|
+| The old 2 s, seeds 0 to 7 | 9.27, 9.33, 9.20, 9.40, 9.27, 9.27, 9.67, 9.27 | 9.53, 9.53, 9.40, 9.27, 9.53, 9.40, 9.40, 9.53 |
+| The old 2 s, seeds 0 to 23 | 9.20 to 9.73, mean 9.40. **8 are over the bound** | 9.27 to 9.60, mean 9.45. **11 are over it** |
+| The new 8 s, seeds 0 to 7 | 9.33 to 9.47, mean 9.37. None is over | 9.33 to 9.40, mean 9.39. None is over |
+
+So the old test was wrong: it failed a third of all courses without the fix, and seed 0 had been lucky. The means differ by less than the 0.07 trips that the test can resolve. The first eight seeds alone would have blamed the fix, and a cost of under a millisecond is not ruled out.
+
+**The trials' operator** now acts only on a node that is bound, and has logged `unless a peer lies` since its last start. It still acts beside running liars, where the manual says not to. Without that, a seed could fail by [bug 4860](bugs/bug-4860-liars-keep-a-mended-node-bound.md), which has its own test.
+Nothing bounds its probe. But `one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down` has no operator, and with `headers.compared` switched off it fails: no call is answered in 120 s.
+
+**The manual** now has the steps that lose nothing first, and the documents state the whole window.

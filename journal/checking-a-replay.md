@@ -91,7 +91,7 @@ f + 1 of the deniers are truthful, so at most n - f - 1 nodes have signed. Rule 
 |---|---|---|---|
 | Nobody | Under 53 messages a round for a node. Holds take 7.0 trips at the median | A call takes 139 ms at the median | whenever the quorum is bare |
 | Everybody | 62 messages, and 8.1 trips | as below | never |
-| **A node that is not spare** | as for nobody, but for the first three heights after a start | 154 ms | only if f nodes stop between their votes for that block and their shares |
+| **A node that is not spare** | as for nobody, but for the first three heights after a start | 154 ms | only if the last of f nodes stops between its vote for that block and its share, or f lie |
 
 The figures are the simulator's, at a round trip of 30 ms. The second row would put a trip on every call of the main job, for a fault that has never been seen. The threshold is f peers, and not a quorum: the sound nodes of a bare quorum then still sign, which `headers.wrong` needs to tell the wrong one to fetch the state.
 
@@ -110,8 +110,11 @@ A node that comes back from a snapshot has kept none of the shares that it then 
 
 The two runs above still look alike, so the first now waits. These cases need one of the absent nodes to return, or [the operator](../docs/operate/repairs.md#a-node-that-stays-bound):
 
-- A node signs a wrong header while it is spare, and f others stop before they have signed that height, or before any certificate of it has reached a disk or that node. That is f + 1 faults at once.
+- A node signs a wrong header while it is spare, and f others stop before they have signed that height, or before any certificate of it has reached a disk or that node. All but one of those may have been down for long.
 - Over f nodes sign the same wrong header, as in a split of five to eight. With f liars that header could have a certificate. A lasting split needed the operator before too, but only for a restart, and a passing one needed none.
-- f liars repeat a node's wrong header, and then refuse to deny it.
+- f liars repeat a node's wrong header, or only look sound until it is signed, and then refuse to sign or deny ([bug 4860](bugs/bug-4860-liars-keep-a-mended-node-bound.md)).
 
 The way out is the old file, `disown-headers-through-H`. It would be dangerous on a node whose *replay* is wrong, so the manual allows it here only on a node that has logged over f denials. That is the old rule, with a person who vouches that nobody lies.
+
+At first the manual went straight from that log line to the file. But the nodes of bug 700's own story log it too, so an operator who trusted the peers would have reversed the saved call, though the old build would have kept it.
+The steps that lose nothing now come first whatever the log says, and `the_old_build_frees_nodes_whose_headers_a_liar_denies` takes them in that story.

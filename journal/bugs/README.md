@@ -889,3 +889,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4787 | [a TypeScript query of many absent keys blocked its thread, and gave up](bug-4787-absent-keys-blocked-a-query.md) |
 | 4788 | [`tess read` took a mistyped JSON bound for text](bug-4788-a-mistyped-bound-was-text.md) |
 | 4824 | [a second server gave a buyer a second sealing key](bug-4824-a-second-server-gave-a-second-key.md) |
+| 4860 | [f liars and one flipped bit stop a subnet](bug-4860-liars-keep-a-mended-node-bound.md) (open) |

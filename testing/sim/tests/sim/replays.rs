@@ -120,6 +120,27 @@ fn a_liar_frees_no_node_that_replays_wrongly() {
     assert_stands_still(&mut sim, 2, saved);
 }
 
+/// The bound nodes have over f denials, so disowning would reverse the call. The manual's first steps keep it.
+#[test]
+fn the_old_build_frees_nodes_whose_headers_a_liar_denies() {
+    let (mut sim, cell) = subnet(4);
+    sim.kill([3]);
+    let saved = save_and_cut_power(&mut sim, cell, 4);
+    let headers = Vec::from_iter(sim.executed_headers(2).filter(|header| header.height >= saved));
+    sim.meddle(move |sending| {
+        if let (2, PeerMessage::DeniedHeaders(denied, _)) = (sending.from, &mut sending.message) {
+            denied.clone_from(&headers);
+        }
+    });
+    sim.follow_other_rules_from(saved, 0..4);
+    assert_stands_still(&mut sim, 2, saved);
+
+    sim.kill(0..4);
+    sim.start(0..4);
+
+    assert_eq!(add(&mut sim, cell, 1), 6);
+}
+
 /// The f nodes that were down deny every header in good faith, and f that signed them all deny them too.
 #[test]
 fn f_liars_free_no_node_though_f_more_never_signed() {
@@ -199,6 +220,66 @@ fn a_bit_that_flips_just_as_f_nodes_stop_waits_for_one_of_them_or_the_operator()
         comes_back(&mut sim, 0, 10 * SECOND);
         assert_eq!(add(&mut sim, cell, 1), 1);
     }
+}
+
+/// Nine peers are a quorum, so node 0 is spare when it signs.
+#[test]
+fn so_does_one_that_flips_just_as_the_last_of_f_nodes_stops() {
+    let (mut sim, cell, wrong) = before_a_flipped_bit(13, 6);
+    sim.kill(10..13);
+    sim.run_for(SECOND);
+    assert!(sim.run_until(30 * SECOND, |sim| sim.status(9).unwrap().executed.next() >= wrong));
+    sim.run_for(SECOND / 4);
+    sim.slow([9], WorkerKind::State, 60 * SECOND);
+    assert!(sim.run_until(5 * SECOND, |sim| sim.status(9).unwrap().finalized >= wrong));
+    sim.kill([9]);
+    sim.run_for(10 * SECOND);
+    assert_stands_still(&mut sim, 9, wrong.minus(1));
+    assert_eq!(sim.metric(0, "tess_replay_contradicted"), 1);
+
+    sim.start([12]);
+
+    comes_back(&mut sim, 0, 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 1);
+}
+
+/// Four of 13 look sound until node 0 is about to go wrong. From then on they vote, but neither sign nor deny a header.
+/// Also returns whether that height is certified within 15 s.
+fn flip_a_bit_beside_liars_that_only_vote() -> (Sim, CellId, bool) {
+    let (mut sim, cell, wrong) = before_a_flipped_bit(13, 1);
+    sim.meddle(|sending| {
+        if sending.from >= 9 && !matches!(sending.message, PeerMessage::Consensus(..)) {
+            sending.to = NodeSet::EMPTY;
+        }
+    });
+    let is_certified = sim.run_until(15 * SECOND, |sim| {
+        sim.status(1).unwrap().certificate.is_some_and(|it| it.header.height >= wrong)
+    });
+    (sim, cell, is_certified)
+}
+
+#[test]
+#[should_panic(expected = "bug 4860")]
+fn f_liars_and_one_flipped_bit_stop_no_subnet() {
+    let (sim, _, is_certified) = flip_a_bit_beside_liars_that_only_vote();
+
+    if !is_certified {
+        assert_eq!(sim.metric(0, "tess_replay_contradicted"), 1, "{}", sim.describe());
+        panic!("bug 4860: node 0 stays bound\n{}", sim.describe());
+    }
+}
+
+/// Bug 4860. The manual's step that loses nothing.
+#[test]
+fn that_subnet_goes_on_once_one_liar_is_put_right() {
+    let (mut sim, cell, _) = flip_a_bit_beside_liars_that_only_vote();
+
+    sim.kill(9..13);
+    sim.meddle(|_| {});
+    sim.start([9]);
+
+    comes_back(&mut sim, 0, 10 * SECOND);
+    assert_eq!(add(&mut sim, cell, 1), 1);
 }
 
 #[test]
