@@ -1801,3 +1801,8 @@ So the old test was wrong: it failed a third of all courses without the fix, and
 Nothing bounds its probe. But `one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down` has no operator, and with `headers.compared` switched off it fails: no call is answered in 120 s.
 
 **The manual** now has the steps that lose nothing first, and the documents state the whole window.
+
+## Beside bug 4822
+
+The two `an_open_call_does_not_run…` again give the open call's number to another cell, as in version 19. They drop the folder's notes once more before the last step, since those now have the swapped numbers.
+The number that stands for no cell is no longer tried by them. Nobody but their author has checked this change.

@@ -890,3 +890,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. Tho
 | 4788 | [`tess read` took a mistyped JSON bound for text](bug-4788-a-mistyped-bound-was-text.md) |
 | 4824 | [a second server gave a buyer a second sealing key](bug-4824-a-second-server-gave-a-second-key.md) |
 | 4860 | [f liars and one flipped bit stop a subnet](bug-4860-liars-keep-a-mended-node-bound.md) (open) |
+| 4822 | [an open call ran in whatever cell had its number](bug-4822-an-open-call-ran-in-another-cell.md) |
+| 4823 | [a bridge that started before its subnet sent an open call unchecked](bug-4823-an-early-bridge-sent-a-call-unchecked.md) |
+| 4826 | [a paid open call ran on an older release with the same types](bug-4826-an-open-call-ran-on-an-older-release.md) |
+| 4840 | [a bridge that runs through a restore can send an open call unchecked (open)](bug-4840-a-running-bridge-sends-an-open-call-unchecked.md) |

@@ -11,3 +11,5 @@ The check comes before anything is sent, and waits 5 s at most. One that ran bes
 **Tests.** `an_open_order_waits_for_the_release_that_a_restore_has_lost` and `a_bridge_that_runs_through_such_a_restore_does_not_sign_the_order_anew`.
 
 **Cost.** Three reads at a start for each cell with open calls, or 5 s if its subnet is down. A bridge that runs through the restore, against the manual, or starts before the subnet serves, uses up the nonce. The order then stays 502, and is not charged again, but cannot be resent.
+
+[Bug 4826's fix](bug-4826-an-open-call-ran-on-an-older-release.md) has since replaced the check at the start.

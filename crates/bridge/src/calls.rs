@@ -7,6 +7,7 @@
 //! Thousands of calls wait at once, and each future has room for its largest step. So the rare steps are in boxes.
 
 mod place;
+mod resumption;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -32,6 +33,7 @@ use super::cells::Cells;
 use super::disk;
 use super::former::{self, FormerStore};
 use super::history::History;
+use super::interrupted::{self, Repeats};
 use super::lost_calls::LostCalls;
 use super::neighbours::{Question, Reply};
 use super::others::OtherStores;
@@ -58,6 +60,9 @@ pub(super) struct Calls {
     history: History,
     lost: LostCalls,
     missed: MissedRestores,
+    repeats: Repeats,
+    /// The cells whose calls from the last run have yet to be sent. Nothing is signed for one until its channel is closed.
+    resuming: RefCell<HashMap<CellId, watch::Sender<()>>>,
     /// The calls that wait for [`Self::check_module`], which runs for each of these cells.
     unchecked: RefCell<HashMap<CellId, Vec<OpenCall>>>,
     rooms: Rooms,
@@ -79,7 +84,7 @@ enum Answers {
 }
 
 impl Calls {
-    /// Sends the calls that the last run left open. The client hears of them before it can learn any nonce, and so signs past them.
+    /// Takes up the calls that the last run left open.
     pub(super) fn resume(
         session: Rc<Sessions>,
         cells: Rc<Cells>,
@@ -93,8 +98,7 @@ impl Calls {
             .cells_with_kept_calls()?
             .into_iter()
             .for_each(|cell| session.client.leave_lost_nonces(cell, true));
-        let mut left = store.open_calls()?;
-        left.sort_by_key(|open| open.call.nonce());
+        let left = interrupted::left_open(&store)?;
         let calls = Rc::new(Self {
             others: OtherStores::new(&session),
             session,
@@ -104,20 +108,14 @@ impl Calls {
             history: History::default(),
             lost,
             missed,
+            repeats: Repeats::new(),
+            resuming: RefCell::default(),
             unchecked: RefCell::default(),
             rooms: Rooms::default(),
             keyed: RefCell::default(),
         });
-        for mut open in left {
-            let cell = open.call.cell();
-            let room = calls.rooms.take(cell, Purpose::Request);
-            let (place, sent) = (calls.place(open.key.clone(), cell, room), calls.send(&open));
-            task::spawn_local(async move {
-                let described = place.calls.cells.describe(&cell.to_string()).await.ok();
-                open.may_make_ids = described.as_ref().is_none_or(|it| it.module.may_make_ids);
-                let method = described.and_then(|it| it.module.methods.get(open.call.method()).cloned());
-                place.finish(open, method, sent).await;
-            });
+        for (cell, left) in left {
+            calls.resume_cell(cell, left);
         }
         if calls.lost.keeps_calls {
             let calls = calls.clone();
@@ -349,6 +347,9 @@ impl Calls {
         let Session { pool, client, .. } = &**self.session;
         let (cell, identity) = (described.id, described.identity.as_deref().cloned());
         let may_make_ids = described.module.may_make_ids && self.lost.keeps_calls;
+        if self.resuming.borrow().contains_key(&cell) {
+            Box::pin(self.await_resumption(cell)).await?;
+        }
         Box::pin(self.lost.require_none(&self.session, &self.store, cell, identity.as_ref())).await?;
         let (mut lacks_store, mut origin) = (false, None);
         if key.is_some() {

@@ -19,7 +19,7 @@ use super::answer::Answer;
 use super::store::OpenCall;
 
 /// The wait for a verdict has used up the request's timeout, so the read that follows has its own.
-const PENDING_CHECK_MAX: Duration = Duration::from_secs(10);
+pub(super) const PENDING_CHECK_MAX: Duration = Duration::from_secs(10);
 /// A verdict is kept for longer than this, by enough to ask for it once more.
 const UNHEARD_MAX: Duration = OUTCOME_LIFETIME.saturating_sub(Duration::from_secs(15));
 const UNCHECKED: &str = "the call has ended, but its subnet cannot be read to show that no restore has lost its verdict. \

@@ -116,10 +116,10 @@ pub async fn serve(
 
     task::spawn_local(session.clone().fail_over());
     let cells = Rc::new(Cells::new(session.clone()));
-    if config.keep_calls {
-        interrupted::set_aside_unfit(&session, &cells, &store).await?;
-    }
     if let Some(choice) = options.lost_calls {
+        if config.keep_calls {
+            interrupted::set_aside_all(&session, &store).await?;
+        }
         lost_calls::decide(choice, &session, &cells, &store).await?;
     }
     restores::doubt_a_copied_launcher(&session, &store_file, &store).await?;

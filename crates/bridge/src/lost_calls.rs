@@ -19,11 +19,12 @@ use super::answer::Answer;
 use super::cells::Cells;
 use super::config::Config;
 use super::identity::Identity;
+use super::restores::restored_since;
 use super::store::{KeptCall, OpenCall, Store};
 
 /// How long a call waits before its cell is looked at for lost calls, and between two such looks.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(3);
-const READS_AT_ONCE: usize = 256;
+pub(super) const READS_AT_ONCE: usize = 256;
 const RENUMBERED: &str = "A call can run only under the number that it was signed for. Deploy the lost cell with that `--number` \
     and its `--nth`, after deleting any that has its name, and start the bridge with `--lost-calls resend`. \
     Or give the calls up with `--lost-calls discard`";
@@ -265,7 +266,8 @@ pub(super) async fn decide(
         let between = (next.0..nonces.last().map_or(0, |it| it.0)).map(Nonce);
         let between = between.filter(|it| !nonces.contains(it) && !open.contains(&(cell, *it)));
         let fillers = between.flat_map(|it| session.client.filler_for(session.pool.network().id, cell, it));
-        store.reopen(lost, fillers.collect(), identity.as_ref())?;
+        let (_, block) = restored_since(session, cell.subnet, None).await?;
+        store.reopen(lost, fillers.collect(), identity.as_ref(), block)?;
         tracing::warn!(target: "tess::bridge", "sending {} lost calls to cell {cell} again", nonces.len());
     }
     Ok(())

@@ -85,7 +85,7 @@ pub(super) struct OpenCall {
     /// The cell that its number stood for. The rows of version 18 and older end before this.
     #[borsh(deserialize_with = "or_default")]
     pub(super) identity: Option<Identity>,
-    /// A block that its subnet had before it was signed. The rows of version 19 end before this.
+    /// A block that its subnet had before it was signed, or when its owner had it sent again. The rows of version 19 end before this.
     #[borsh(deserialize_with = "or_default")]
     pub(super) signed_after: Option<BlockMark>,
 }

@@ -23,6 +23,29 @@ use crate::{disk, freshness, interrupted};
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// By this long after a state was read, every replica that still takes calls has reached it.
 const REPLICA_LAG_MAX: Duration = Duration::from_secs(15);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Tries `read` until it succeeds, and calls `tell` after each `patience` meanwhile.
+pub(super) async fn until_read<T>(
+    patience: Duration,
+    read: impl AsyncFn() -> Option<T>,
+    tell: impl Fn(),
+) -> T {
+    let mut reading = pin!(async {
+        loop {
+            match read().await {
+                Some(found) => return found,
+                None => sleep(READ_RETRY_INTERVAL).await,
+            }
+        }
+    });
+    loop {
+        match timeout(patience, &mut reading).await {
+            Ok(found) => return found,
+            Err(_) => tell(),
+        }
+    }
+}
 
 /// A call's place among those under way, through which its answers reach the requests that wait for them.
 pub(super) struct Place {
@@ -45,7 +68,10 @@ impl Place {
             };
             self.await_store(&open.call, calls.store.add(open.clone(), record)).await;
             let sent = calls.send(&open);
-            let (answer, verdict) = self.last_answer(&mut open, Some(method), sent).await;
+            let Some((answer, verdict)) = self.last_answer(&mut open, Some(method), sent).await else {
+                calls.cells.forget(&request.cell);
+                return Box::pin(self.set_aside(open)).await;
+            };
             if !matches!(verdict, Some(Verdict::Replied(_) | Verdict::Refused(_))) {
                 calls.cells.forget(&request.cell);
             }
@@ -62,19 +88,22 @@ impl Place {
         method: Option<Rc<Method>>,
         sent: tess_client::Answer<Receipt>,
     ) {
-        let (answer, verdict) = self.last_answer(&mut open, method, sent).await;
+        let Some((answer, verdict)) = self.last_answer(&mut open, method, sent).await else {
+            return Box::pin(self.set_aside(open)).await;
+        };
         if !self.end(open, answer, verdict).await {
             self.ask_for_repeat();
         }
     }
 
     /// Sends the call until it has a verdict, or the replicas will give none. It tells what is known meanwhile.
+    /// `None` if a restore has lost it.
     async fn last_answer(
         &self,
         open: &mut OpenCall,
         method: Option<Rc<Method>>,
         mut sent: tess_client::Answer<Receipt>,
-    ) -> (Answer, Option<Verdict>) {
+    ) -> Option<(Answer, Option<Verdict>)> {
         let (calls, call) = (&self.calls, &open.call.clone());
         let without_verdict = |status, word, why: &str| Answer::new(status, &outcomes::open(call, word, why));
         let mut idle_at = None;
@@ -94,7 +123,7 @@ impl Place {
                 Error::Pending { rejection: None, .. } => {}
                 _ if is_turned_away && is_verdict_due => {
                     let why = "the call was accepted, but the replicas no longer have its verdict. It has finished, unless a restore from a backup has lost it";
-                    return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None);
+                    return Some((without_verdict(StatusCode::BAD_GATEWAY, "unknown", why), None));
                 }
                 // Replicas forget that they accepted a call, and then turn it away until its verdict comes.
                 _ if open.accepted.is_some() => {
@@ -110,10 +139,13 @@ impl Place {
                     self.tell(without_verdict(StatusCode::GATEWAY_TIMEOUT, "unknown", &why));
                 }
                 Error::Rejected(_) => {
-                    return (without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None);
+                    return Some((without_verdict(StatusCode::BAD_REQUEST, "rejected", &why), None));
                 }
                 // The replicas will not take it. It may have run before, and its nonce may now go to another call.
-                _ => return (without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None),
+                _ => return Some((without_verdict(StatusCode::BAD_GATEWAY, "unknown", &why), None)),
+            }
+            if calls.lost.keeps_calls && open.identity.is_some() && Box::pin(self.is_lost(open)).await {
+                return None;
             }
             sent = calls.send(open);
             match open.accepted {
@@ -139,7 +171,22 @@ impl Place {
             _ => StatusCode::UNPROCESSABLE_ENTITY,
         };
         let json = outcomes::ended(&calls.session, method.as_deref(), call, &receipt).await;
-        (Answer::new(status, &json), Some(receipt.verdict))
+        Some((Answer::new(status, &json), Some(receipt.verdict)))
+    }
+
+    async fn is_lost(&self, open: &OpenCall) -> bool {
+        let Calls { session, repeats, .. } = &*self.calls;
+        let patience = open.accepted.map_or(session.pool.timeout(), |_| freshness::PENDING_CHECK_MAX);
+        let read = async || repeats.is_lost(session, open).await.ok();
+        until_read(patience, read, || self.tell(interrupted::unchecked(open))).await
+    }
+
+    pub(super) async fn set_aside(&self, mut open: OpenCall) {
+        let (Calls { session, lost, store, .. }, call) = (&*self.calls, &open.call.clone());
+        session.client.leave_lost_nonces(call.cell(), true);
+        self.await_store(call, interrupted::set_aside(session, store, &mut open)).await;
+        lost.note_lost(session, &open);
+        self.tell(interrupted::answer(&open));
     }
 
     /// A call that waits may be behind nonces that a restore has lost, which the pool fills only once the bridge has looked at them.
@@ -177,7 +224,8 @@ impl Place {
         let is_dropped = verdict.is_none() && open.may_make_ids && lost.keeps_calls;
         let may_have_run = (is_unfit || is_dropped)
             && open.identity.is_some()
-            && Box::pin(interrupted::may_have_run(session, &open, lost.keeps_calls)).await;
+            && (store.may_keep(call)
+                || Box::pin(interrupted::may_have_run(session, &open, lost.keeps_calls)).await);
         if is_unfit && may_have_run {
             answer = interrupted::answer(&open);
         } else if has_other_types {
@@ -224,7 +272,7 @@ impl Place {
         self.tell(Answer::error(StatusCode::SERVICE_UNAVAILABLE, why));
     }
 
-    fn tell(&self, answer: Answer) {
+    pub(super) fn tell(&self, answer: Answer) {
         self.answers.send_replace(Some(answer));
     }
 }

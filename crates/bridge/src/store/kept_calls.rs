@@ -3,7 +3,7 @@
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use redb::{ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use tess_protocol::{CellId, Nonce, SignedCall, decode, encode};
+use tess_protocol::{BlockMark, CellId, Nonce, SignedCall, decode, encode};
 
 use super::{
     ANSWER_LIFETIME, BY_AGE, EXTRA_EXPIRIES_MAX, IdempotencyKey, OPEN, OpenCall, Store, begin, from_row,
@@ -47,6 +47,12 @@ impl Store {
         Ok(rows.map(move |row| from_row(&cell, row?.1.value())))
     }
 
+    /// A store that cannot say may have it.
+    pub(crate) fn may_keep(&self, call: &SignedCall) -> bool {
+        let first = self.kept_calls(call.cell(), call.nonce()).and_then(|mut it| it.next().transpose());
+        first.map_or(true, |it| it.is_some_and(|kept| kept.call == *call))
+    }
+
     pub(crate) fn discard(&self, kept: &[KeptCall]) -> Result<()> {
         let transaction = begin(&self.database)?;
         remove(&transaction, kept.iter().map(|it| &it.call))?;
@@ -54,12 +60,13 @@ impl Store {
     }
 
     /// Makes these calls open again, together with the fillers for the nonces between them, all for the cell that is
-    /// `identity`. They stay kept, since the replicas may turn them away.
+    /// `identity` at `block`. They stay kept, since the replicas may turn them away.
     pub(crate) fn reopen(
         &self,
         kept: Vec<KeptCall>,
         fillers: Vec<SignedCall>,
         identity: Option<&Identity>,
+        block: BlockMark,
     ) -> Result<()> {
         let transaction = begin(&self.database)?;
         for it in &kept {
@@ -73,7 +80,11 @@ impl Store {
             kept.into_iter().map(|it| (it.call, it.key)).chain(fillers.into_iter().map(|it| (it, None)))
         {
             let id = call.id().0.0;
-            let open = OpenCall { identity: identity.cloned(), ..OpenCall::new(call, key) };
+            let open = OpenCall {
+                identity: identity.cloned(),
+                signed_after: Some(block),
+                ..OpenCall::new(call, key)
+            };
             calls.insert(id, &to_row(&id, &open)[..])?;
         }
         drop(calls);

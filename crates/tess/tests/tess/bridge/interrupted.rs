@@ -88,7 +88,7 @@ async fn an_open_order_waits_for_the_release_that_a_restore_has_lost() {
     }
 }
 
-/// Bug 4624. Its pool sends the call by itself, which uses up the nonce.
+/// Bug 4624.
 #[tokio::test]
 async fn a_bridge_that_runs_through_such_a_restore_does_not_sign_the_order_anew() {
     let shop = Shop::with_far_probe().await;
@@ -100,6 +100,78 @@ async fn a_bridge_that_runs_through_such_a_restore_does_not_sign_the_order_anew(
     shop.lose_the_order();
 
     assert_eq!([shop.last_status().await, shop.last_status().await], [502, 502]);
+}
+
+/// The release that the restore loses adds a fee, and changes no type.
+async fn shop_with_a_fee(folder: &str) -> Shop {
+    let shop = Shop::with_far_probe().await;
+    let with_fee = with_order("u64").replace("pence as u64", "pence + 50");
+    shop.deploy_edited_checkout(&format!("{folder}-plain"), &[("#[init]", &with_order("u64"))], "");
+    shop.site.back_up("safe");
+    shop.deploy_edited_checkout(folder, &[("#[init]", &with_fee)], "");
+    shop
+}
+
+/// Bug 4826.
+#[tokio::test]
+async fn an_open_order_waits_for_its_owners_word_though_the_older_release_would_take_it() {
+    let shop = shop_with_a_fee("fee").await;
+    drop(shop.charge_and_leave_pending().await);
+    shop.lose_the_order();
+
+    let bridge = shop.bridge();
+    assert_eq!(shop.last_status().await, 502);
+    assert_eq!(shop.call("0.1.2/order", "bob", r#"["bob", 500]"#).0, 503);
+    drop(bridge);
+
+    shop.site.expect("deploy fee --name shop", 0, "");
+    shop.brings_the_order_back().await;
+}
+
+/// Bug 4823. The first bridge has never reached the subnet, and the second is cut off for longer than its timeout.
+#[tokio::test]
+async fn an_open_order_is_not_sent_until_its_subnet_shows_whether_it_was_restored() {
+    for is_restarted in [true, false] {
+        let shop = shop_with_a_fee("early-fee").await;
+        let mut bridge = shop.charge_and_leave_pending().await;
+        shop.site.suffer(&[0], Fault::Kill);
+        shop.far_subnet_suffers(Fault::Start);
+        if is_restarted {
+            drop(bridge);
+            bridge = shop.bridge_with(" --timeout 2");
+        }
+        shop.repeat_until(504, "0.1.2/order", "ann", ORDER).await;
+        assert_eq!(shop.call("1.1.1/add", "far", "[1]").0, 200);
+
+        shop.restore_from("safe");
+
+        assert_eq!(shop.last_status().await, 502);
+        drop(bridge);
+        shop.site.expect("deploy early-fee --name shop", 0, "");
+        shop.brings_the_order_back().await;
+    }
+}
+
+/// Open bug 4840. The pool sends a call by itself until the timeout.
+#[tokio::test]
+#[should_panic(expected = "the order was sent without its owner's word")]
+async fn an_open_order_waits_though_the_restore_is_over_within_the_bridges_timeout() {
+    let shop = shop_with_a_fee("quick-fee").await;
+    let _bridge = shop.bridge_with(" --timeout 100");
+    let notes = shop.site.path(".tess/client/outboxes");
+    eventually("the outbox's note", async || fs::read_dir(&notes).ok()?.next()).await.unwrap();
+    shop.far_subnet_suffers(Fault::Kill);
+
+    let status = thread::scope(|scope| {
+        let order = scope.spawn(|| shop.call("0.1.2/order", "ann", ORDER).0);
+        while shop.provider.charges.lock().unwrap().is_empty() && !order.is_finished() {
+            thread::sleep(Duration::from_millis(50));
+        }
+        shop.lose_the_order();
+        order.join().unwrap()
+    });
+
+    assert_ne!(status, 200, "the order was sent without its owner's word");
 }
 
 /// Bug 4623.

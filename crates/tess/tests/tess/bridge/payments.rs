@@ -286,13 +286,13 @@ async fn a_cell_with_another_number_goes_on_once_its_lost_calls_are_discarded() 
     assert_eq!(shop.repeat_until(200, "north/place", "bob", r#"["bob", 500]"#).await["value"], 1);
 }
 
-/// Bug 4280.
+/// Bugs 4280 and 4822.
 #[tokio::test]
 async fn an_open_call_does_not_run_in_a_cell_that_has_taken_its_number_while_the_bridge_was_stopped() {
     swap_numbers_under_an_open_call(true).await;
 }
 
-/// Bug 4280.
+/// Bugs 4280 and 4822.
 #[tokio::test]
 async fn an_open_call_does_not_run_in_a_cell_that_has_taken_its_number_while_the_bridge_was_cut_off() {
     swap_numbers_under_an_open_call(false).await;
@@ -318,7 +318,7 @@ async fn swap_numbers_under_an_open_call(is_restarted: bool) {
 
     shop.restore_from("safe");
     shop.site.forget_numbers();
-    _ = ["north", "south"].map(open);
+    _ = ["north --number 3", "south --number 4"].map(open);
     let bridge = if is_restarted { shop.bridge_with(" --timeout 2") } else { bridge };
     bridge.signal("CONT");
 
@@ -327,6 +327,7 @@ async fn swap_numbers_under_an_open_call(is_restarted: bool) {
     assert_eq!(shop.site.json("call south add 0")["value"], 0);
     drop(bridge);
     shop.restore_from("safe");
+    shop.site.forget_numbers();
     _ = ["south", "north --number 4"].map(open);
     let _bridge = shop.bridge_with(" --lost-calls resend");
     assert_eq!(shop.repeat_until(200, "north/add", "ann", "[500]").await["value"], 500);
