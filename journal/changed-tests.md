@@ -1798,7 +1798,8 @@ These verdicts come from reading alone.
 So the old test was wrong: it failed a third of all courses without the fix, and seed 0 had been lucky. The means differ by less than the 0.07 trips that the test can resolve. The first eight seeds alone would have blamed the fix, and a cost of under a millisecond is not ruled out.
 
 **The trials' operator** now acts only on a node that is bound, and has logged `unless a peer lies` since its last start. It still acts beside running liars, where the manual says not to. Without that, a seed could fail by [bug 4860](bugs/bug-4860-liars-keep-a-mended-node-bound.md), which has its own test.
-Nothing bounds its probe. But `one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down` has no operator, and with `headers.compared` switched off it fails: no call is answered in 120 s.
+It acted in none of the seeds, ordeals and unscripted trials that CI plays. With `headers.compared` switched off it acted once in the first 100 seeds, so no bound on its probe could tell a broken rule from a rare course, and there is none.
+But `one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down` has no operator, and with `headers.compared` switched off it fails: no call is answered in 120 s.
 
 **The manual** now has the steps that lose nothing first, and the documents state the whole window.
 
