@@ -1807,3 +1807,7 @@ But `one_flipped_bit_needs_no_operator_whether_or_not_f_nodes_are_down` has no o
 
 The two `an_open_call_does_not_run…` again give the open call's number to another cell, as in version 19. They drop the folder's notes once more before the last step, since those now have the swapped numbers.
 The number that stands for no cell is no longer tried by them. Nobody but their author has checked this change.
+
+### The tester's script for bug 4802
+
+It took exit code 0 of `tess govern activate` for an activation that waits. Since bug 4784 that exits with 1, so the script gave the shares back too early. A copy looks for the words "has activated" instead, and is otherwise the same. Nobody else has checked it yet.

@@ -14,5 +14,6 @@ With a replacement, the leaver once erased its shares, and the subnet stopped.
 | **Execute what was final when the shares were found** | Chosen. A cancellation that was confirmed before a member had its shares is then always seen first, if the member had it |
 
 **Test.** `an_activation_that_was_called_off_does_not_begin_while_the_nodes_replay`, in the simulator.
+On real nodes the tester's script showed the bug in 2 of 2 runs without the fix, and in none of 2 with it, once its calls burnt ten times the gas. With its own load, one run on a busy machine missed the bug.
 
 **Cost.** Each word waits for the blocks that were final and not yet executed. Members that were ready before a cancellation can still outrun it, as the manual says.
