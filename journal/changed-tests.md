@@ -1811,3 +1811,7 @@ The number that stands for no cell is no longer tried by them. Nobody but their 
 ### The tester's script for bug 4802
 
 It took exit code 0 of `tess govern activate` for an activation that waits. Since bug 4784 that exits with 1, so the script gave the shares back too early. A copy looks for the words "has activated" instead, and is otherwise the same. Nobody else has checked it yet.
+
+## Beside bug 4825
+
+`an_export_arrives_unchanged…` showed that a deleted number stays retired by expecting the next cell to be 0.1.4. A tenant that has moved now gets numbers from names, so the test asks for the deleted number, and demands a refusal. Nobody else has checked this yet.

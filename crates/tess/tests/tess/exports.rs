@@ -115,7 +115,9 @@ async fn an_export_arrives_unchanged_in_another_network_though_tess_and_every_no
     assert_eq!(new.json("call orders pay 299999 7 --key stranger.key")["value"], 7);
     assert_eq!(new.json("call house open closed")["value"]["is_new"], true);
     assert_eq!(new.lines("cells").len(), cells.len() + 1);
-    assert_eq!(new.json("deploy probe.wasm --name next")["cell"], "0.1.4");
+    new.expect("deploy probe.wasm --name next --number 3", 3, "cell 0.1.3 has been deleted");
+    let number = tess_protocol::catalog::CellName::Plain("next".into()).numbers(1).next().unwrap();
+    assert_eq!(new.json("deploy probe.wasm --name next")["cell"], format!("0.1.{number}"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
